@@ -275,6 +275,7 @@ void Participant::handle_admission(const std::optional<Admission>& admission) {
   wire::PollReply reply = monitor_ ? monitor_->collect_evidence() : wire::PollReply();
   *reply.mutable_speed() = state_.options.get_speed();
   reply.set_denied_state_bytes(state_.denied_state_bytes);
+  reply.set_requests_suspension(state_.options.requests_suspension());
   poll_responder_.send_replies(admission, std::move(reply));
 }
 

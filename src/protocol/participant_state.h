@@ -25,12 +25,15 @@ struct ParticipantOptions {
   std::function<std::optional<wire::MemoryRefusal>(const wire::JobSummary&)> find_memory_refusal =
       [](const wire::JobSummary&) { return std::nullopt; };
   std::function<bool()> is_store_available = [] { return true; };
+  // Returns whether the job should yield its memory before the stall timeout, if no worker can process some rows.
+  std::function<bool()> requests_suspension = [] { return false; };
 };
 
 // The first and the last of consecutive attempts at a plan that have found no reader for some rows.
 struct InputOutage {
   Seconds start_time = 0;
   Seconds last_time = 0;
+  uint64_t start_epoch = 0;
 };
 
 // The state that a Participant shares with its parts.

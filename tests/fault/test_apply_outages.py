@@ -242,7 +242,6 @@ def test_late_part_of_cancelled_job_does_not_follow_the_replacement_of_its_claim
     scenario.assert_state(observer.wait_for_outcome(job_path), "succeeded", row_count=1000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each job keeps its memory for the stall timeout")
 def test_jobs_with_a_full_output_yield_their_memory_before_the_stall_timeout(scenario):
     scenario.writer.stop_process()
     scenario.deployment.memory_limit = "256MiB"

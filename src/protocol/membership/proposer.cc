@@ -408,11 +408,13 @@ void Proposer::handle_unreachable_rows(const RangeSet& rows, const RangeSet& cha
   if (is_required() && state_.is_member() && has_polled_all_workers) {
     const Seconds timeout = state_.get_timeouts().get_stall_timeout();
     std::optional<InputOutage>& outage = state_.input_outage;
-    if (!outage || state_.now - outage->last_time > timeout) outage = {.start_time = state_.now};
+    if (!outage || state_.now - outage->last_time > timeout)
+      outage = {.start_time = state_.now, .start_epoch = state_.get_epoch()};
     outage->last_time = state_.now;
     // A suspension restarts the confirmation of a deletion, which takes at least `timeout` itself.
     const bool is_refusal_expected = !changed_rows.empty() && !has_unresponsive_worker();
     if (state_.now - outage->start_time > (is_refusal_expected ? 2 * timeout : timeout)) return suspend_job();
+    if (changed_rows.empty() && is_early_suspension_due(*outage)) return suspend_job();
   }
   const bool was_admitted = std::ranges::any_of(
       poll_->get_replies(), [](const auto& entry) { return entry.second.reply.status() == wire::PollReply::READY; });
@@ -438,6 +440,13 @@ bool Proposer::has_unresponsive_worker() const {
 bool Proposer::is_deletion_confirmed() const {
   return deletion_time_ && state_.store_uptime - *deletion_time_ >= state_.get_timeouts().get_stall_timeout() &&
          !has_unresponsive_worker();
+}
+
+// A suspension repeats the running step, so one transient error must not cause it: a later epoch must have failed too.
+bool Proposer::is_early_suspension_due(const InputOutage& outage) const {
+  return state_.get_epoch() > outage.start_epoch && state_.now - outage.start_time > state_.get_timeouts().failure &&
+         std::ranges::any_of(poll_->get_replies(),
+                             [](const auto& entry) { return entry.second.reply.requests_suspension(); });
 }
 
 void Proposer::suspend_job() {

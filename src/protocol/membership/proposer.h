@@ -97,6 +97,7 @@ class Proposer {
   // A worker that has the files may be restarting, so this waits for the stall timeout after deletion_time_.
   [[nodiscard]] bool is_deletion_confirmed() const;
   [[nodiscard]] std::vector<WorkerIdentity> list_small_workers() const;
+  [[nodiscard]] bool is_early_suspension_due(const InputOutage& outage) const;
   void suspend_job();
   bool check_majority();
   [[nodiscard]] bool is_selection_exhausted() const;

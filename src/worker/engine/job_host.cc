@@ -57,6 +57,11 @@ int64_t get_queue_time(const Participant& participant, const PlanPointer& latest
   return participant.get_state().is_suspended() ? adoption_time_ms : record.submission_time_ms;
 }
 
+bool has_output_error(const ErrorPolicy& error_policy) {
+  const std::optional<Error>& error = error_policy.get_last_error();
+  return error && is_output_error(*error);
+}
+
 Seconds compute_outcome_check_time(const ParticipantState& state) {
   constexpr double kFailureTimeoutsPerCheck = 4;
   return state.now + kFailureTimeoutsPerCheck * state.get_timeouts().failure;
@@ -123,7 +128,10 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
            .get_speed = [&resources] { return resources.speed_recorder.get_speed(); },
            .cache_bytes = resources.memory_budget.get_cache_bytes(),
            .find_memory_refusal = std::bind_front(find_memory_refusal, std::cref(resources.memory_budget)),
-           .is_store_available = [&resources] { return !resources.services.worker_directory.is_renewal_overdue(); }}),
+           .is_store_available = [&resources] { return !resources.services.worker_directory.is_renewal_overdue(); },
+           // Only an apply job has an output, and it has no shard state to lose.
+           .requests_suspension =
+               [this, &admission_queue] { return !admission_queue.empty() && has_output_error(error_policy_); }}),
       admission_(job_id, admission_queue, resources.memory_budget, loader_->get_cache(),
                  participant_.get_state().options.timeouts),
       error_policy_(job_id),
