@@ -42,4 +42,19 @@ only an equal inventory decides, and anything else gets 503. Comparing the time 
 
 **Test.** `test_cancellation_without_pin_waits_if_the_worker_finds_only_part_of_the_input` and `test_cancellation_beside_output_of_another_request_needs_no_input`.
 
-**Cost.** If the input has changed, the job cannot be cancelled until a worker has resumed and pinned it, or the output is moved.
+**Cost.** If the input has changed, the job cannot be cancelled until the output is moved.
+
+## A resumed job pinned partly mounted input
+
+**Found by** a review of the source, and reproduced with a worker of 0.4.1.
+
+**Symptom.** The same job, resumed by such a worker, was `refused` beside its own `_SUCCESS`: a part "exists with other content".
+
+**Cause.** The worker pinned the files that it found. That pin then counted as proof that the `_SUCCESS` was a lost job's.
+
+**Fix.** `check_legacy_inventory` makes the cancellation's comparison before the pin is stored. The job waits, and succeeds once the volume is mounted.
+
+**Test.** `test_resumed_job_does_not_pin_other_input_than_that_of_its_completed_output`.
+
+**Cost.** Only for `apply` jobs that release 0.4.1 or earlier accepted and that have no pin. If the input has really changed, the job waits until the output is moved, and is no longer refused.
+It also waits while the worker that pins it cannot look for `_SUCCESS`.

@@ -156,3 +156,18 @@ def test_cancellation_beside_output_of_another_request_needs_no_input(job, tmp_p
     job.replace_input(tmp_path / "unmounted")
     job.write_file("_JOB", json.dumps(json.loads(job.files["_JOB"]) | {"request_digest": "0" * 64}).encode())
     assert job.cancel_job().request_document(job.job_path)["state"] == "cancelled"
+
+
+@pytest.mark.parametrize("job", RELEASES, indirect=True)
+def test_resumed_job_does_not_pin_other_input_than_that_of_its_completed_output(job):
+    job.replace_input("synthetic://loans?rows=100&features=2&treatments=2&seed=1")
+    worker = job.resume_job()
+
+    def get_state():
+        return worker.request_document(job.job_path)["state"]
+
+    wait_until(lambda: "other input files" in worker.log_path.read_text() or get_state() == "refused")
+    assert get_state() != "refused" and not list(job.deployment.store.glob("jobs/**/inventory"))
+    worker.stop_process()
+    job.delete_output()
+    assert json.loads(job.deployment.start_worker().wait_for_result(job.job_path))["row_count"] == 100

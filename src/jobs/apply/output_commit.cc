@@ -45,6 +45,10 @@ void OutputCommit::check_undecided() const {
   if (store_.contains(key_)) throw_refused("cannot write to {}: the job has ended", quote_text(output_uri_));
 }
 
+void OutputCommit::check_decidable(const Volume& volume) const {
+  if (!load_document()) std::ignore = recover_commit(volume, /*requires_output=*/true);
+}
+
 uint64_t OutputCommit::claim_output(const OutputDirectory& output) const {
   try {
     return output.claim_directory();

@@ -118,9 +118,9 @@ void InventoryService::validate_input(const Job& job, FileListMemory& memory) {
   }
 }
 
-std::shared_ptr<const Inventory> InventoryService::pin_inventory(const JobRecord& record, const Job& job,
-                                                                 TaskRunner& task_runner, FileListMemory& memory,
-                                                                 bool is_new_job) {
+std::shared_ptr<const Inventory> InventoryService::pin_inventory(
+    const JobRecord& record, const Job& job, TaskRunner& task_runner, FileListMemory& memory, bool is_new_job,
+    const std::function<void(const std::string&)>& check_digest) {
   const auto load_pinned_inventory = [&](const std::string& digest) {
     if (!is_new_job) restore_inventory(record, digest, task_runner, memory);
     return load_inventory(digest, std::nullopt, memory);
@@ -148,6 +148,7 @@ std::shared_ptr<const Inventory> InventoryService::pin_inventory(const JobRecord
     }
     throw;
   }
+  if (check_digest) check_digest(inventory->digest);
   // A job that loses its pin and its plans starts again.
   if (store_.put_without_barrier(key, inventory->digest)) return inventory;
   inventory.reset();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -38,9 +39,11 @@ class InventoryService {
   [[nodiscard]] const FileInspector& get_file_inspector() const { return file_inspector_; }
 
   // Returns the job's pinned inventory, which is durable: input.inventory, or else the first inventory of
-  // input.paths that any worker has built for the job.
+  // input.paths that any worker has built for the job. `check_digest` may throw to keep a new inventory from being
+  // pinned.
   std::shared_ptr<const Inventory> pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner,
-                                                 FileListMemory& memory, bool is_new_job = false);
+                                                 FileListMemory& memory, bool is_new_job = false,
+                                                 const std::function<void(const std::string&)>& check_digest = {});
 
   // Builds the job's pinned inventory again if the store lacks it, as a backup that is no snapshot may. Throws kRefused
   // if the input no longer gives `digest`.

@@ -104,4 +104,16 @@ Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& reco
   return outcome;
 }
 
+void check_legacy_inventory(Store& store, JobStore& job_store, const std::shared_ptr<const JobRecord>& record,
+                            const std::string& inventory_digest) {
+  if (record->kind != "apply" || !record->release.empty()) return;
+  const OutputCommit commit(store, record->id, record->checksum, record->parameters.at("output"),
+                            [&](const std::string& request_digest, const Bytes& summary) {
+                              return matches_legacy_output(
+                                  store, job_store, *record, [&] { return record; },
+                                  [&](const nlohmann::json&) { return inventory_digest; }, request_digest, summary);
+                            });
+  commit.check_decidable(record->output_volume);
+}
+
 }  // namespace exactsplit

@@ -26,4 +26,10 @@ Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& reco
                         const RecordLoader& load_record, const InventoryBuilder& build_inventory,
                         bool requires_output = false);
 
+// Call it before pinning `inventory_digest`. Throws kUnavailable if `record` is an apply job of release 0.4.1 or
+// earlier that may have completed its output on another inventory. With that pin, it would be refused beside its
+// _SUCCESS. Blocks.
+void check_legacy_inventory(Store& store, JobStore& job_store, const std::shared_ptr<const JobRecord>& record,
+                            const std::string& inventory_digest);
+
 }  // namespace exactsplit

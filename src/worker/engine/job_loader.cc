@@ -19,6 +19,7 @@
 #include "store/content_object.h"
 #include "store/missing_bucket_error.h"
 #include "worker/api/inventory_service.h"
+#include "worker/engine/apply_outcome.h"
 #include "worker/engine/crash_history.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -411,8 +412,12 @@ wire::JobSummary JobLoader::summarize_job(bool is_new_job) {
   lock.unlock();
   // A queued job must not decode its file list for each poll.
   if (summary && inventories.has_inventory(summary->inventory_digest())) return *summary;
+  const auto check_digest = [this](const std::string& digest) {
+    check_legacy_inventory(get_store(), resources_.services.job_store, load_record(), digest);
+  };
   run_inventory_attempt(is_new_job, [&](FileListMemory& memory) {
-    summary = create_summary(inventories.pin_inventory(*load_record(), *load_job(), task_queue_, memory, is_new_job));
+    summary = create_summary(
+        inventories.pin_inventory(*load_record(), *load_job(), task_queue_, memory, is_new_job, check_digest));
   });
   lock.lock();
   summary_ = summary;
