@@ -23,6 +23,9 @@ struct ResponseHeader {
   std::vector<std::pair<Aws::String, Aws::String>> fields;
   bool is_http_1 = false;
   bool is_complete = false;
+  bool has_s3_field = false;  // One whose name starts with "x-amz-".
+  bool has_location = false;
+  bool follows_gateway_redirect = false;  // An earlier response had a Location, but no S3 field.
 };
 
 thread_local size_t expected_body_bytes = 0;
@@ -33,12 +36,16 @@ size_t receive_header_line(const char* data, size_t /*item_size*/, size_t size, 
   using Aws::Utils::StringUtils;
   const std::string line(data, size);
   if (line.starts_with("HTTP/")) {
-    received_header = {.is_http_1 = line.starts_with("HTTP/1")};
+    const bool is_gateway_redirect = received_header.has_location && !received_header.has_s3_field;
+    received_header = {.is_http_1 = line.starts_with("HTTP/1"),
+                       .follows_gateway_redirect = received_header.follows_gateway_redirect || is_gateway_redirect};
   } else if (line == "\r\n" || line == "\n") {
     received_header.is_complete = true;
   } else if (const size_t colon = line.find(':'); colon != std::string::npos) {
-    received_header.fields.emplace_back(StringUtils::Trim(line.substr(0, colon).c_str()),
-                                        StringUtils::Trim(line.substr(colon + 1).c_str()));
+    const std::string name = StringUtils::ToLower(StringUtils::Trim(line.substr(0, colon).c_str()).c_str());
+    received_header.has_s3_field |= name.starts_with("x-amz-");
+    received_header.has_location |= name == "location";
+    received_header.fields.emplace_back(name, StringUtils::Trim(line.substr(colon + 1).c_str()));
   }
   return size;
 }
@@ -47,6 +54,11 @@ size_t receive_header_line(const char* data, size_t /*item_size*/, size_t size, 
 // it takes a connection that closes within the header for a response without a body.
 std::string_view find_response_defect(const Aws::Http::HttpRequest& request, const Aws::Http::HttpResponse& response) {
   if (!received_header.is_complete) return "the connection closed within the response header";
+  // A maintenance page may itself be an S3 object.
+  if (received_header.follows_gateway_redirect &&
+      (!received_header.has_s3_field ||
+       (response.HasHeader("content-type") && response.GetHeader("content-type").starts_with("text/html"))))
+    return "the request was redirected to a page that is no S3 response: check AWS_ENDPOINT_URL and its gateway";
   if (response.GetResponseCode() != Aws::Http::HttpResponseCode::OK || response.HasHeader("content-length")) return {};
   if (request.GetMethod() == Aws::Http::HttpMethod::HTTP_HEAD) return "the response has no Content-Length";
   // The caller knows the size of a range, and a listing is one XML element.

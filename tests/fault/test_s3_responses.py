@@ -108,21 +108,38 @@ def test_cut_responses_change_no_result(tmp_path, cluster, uses_tls):
         assert not cutter.list_unfinished_kinds()
 
 
-@pytest.mark.parametrize("status", [302, 404, 405])
-def test_gateway_404_changes_no_result(tmp_path, cluster, status):
+@pytest.mark.parametrize(
+    ("status", "page_headers"),
+    [
+        (302, None),
+        (404, None),
+        (405, None),
+        (302, b"Content-Type: text/plain\r\n"),
+        (301, b"Content-Type: text/html\r\n"),
+        (307, b"Content-Type: text/html; charset=utf-8\r\nx-amz-request-id: 1\r\n"),
+    ],
+)
+def test_gateway_404_changes_no_result(tmp_path, cluster, status, page_headers):
+    """With `page_headers`, the gateway redirects to a maintenance page with the status 200."""
     tables = [create_table(seed=seed) for seed in range(2)]
     expected_policy = cluster.compute_policy(write_job(tmp_path, create_job(), tables))
     lock, request_counts = threading.Lock(), Counter()
 
     def serve_request(handler):
+        def send_page(page_status, headers):
+            body = b"" if handler.command == "HEAD" else b"404 page not found\n"
+            headers += b"Content-Length: %d\r\n" % len(body)
+            handler.wfile.write(b"HTTP/1.1 %d Gateway\r\n%s\r\n%s" % (page_status, headers, body))
+
+        if handler.path == "/gateway/maintenance":
+            return send_page(200, page_headers + b'ETag: "1"\r\n')
         kind = (handler.operation, handler.key.split("/")[0])
         with lock:
             request_counts[kind] += 1
             has_route = request_counts[kind] > 4
         if has_route:
             return handler.forward_request()
-        body = b"" if handler.command == "HEAD" else b"404 page not found\n"
-        return handler.wfile.write(b"HTTP/1.1 %d Gateway\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
+        return send_page(status, b"Location: /gateway/maintenance\r\n" if page_headers else b"")
 
     with (
         run_fault_proxy(tmp_path) as proxy,

@@ -199,6 +199,15 @@ TEST_F(S3FaultTest, RemembersTheRegionOfEachBucket) {
   EXPECT_THAT(get_last_authorization(), testing::HasSubstr("/eu-north-1/s3/"));
 }
 
+TEST_F(S3FaultTest, FollowsRedirectFromOrToS3Server) {
+  start_server({{.status = 307, .headers = {{"Location", "/node/key"}, {"X-Amz-Request-Id", "1"}}},
+                {200},
+                {.status = 301, .headers = {{"Location", "/moved/key"}}},
+                {.status = 200, .headers = {{"Content-Type", "text/csv"}, {"X-Amz-Request-Id", "2"}}}});
+  EXPECT_TRUE(client_->head_object({"bucket", "key"}));
+  EXPECT_TRUE(client_->head_object({"bucket", "key"}));
+}
+
 TEST_F(S3FaultTest, SignsWithTheServersTimeWhenTheClockIsSkewed) {
   start_server({{.status = 403,
                  .body = "<Error><Code>RequestTimeTooSkewed</Code></Error>",
