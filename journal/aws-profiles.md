@@ -22,3 +22,7 @@ The suspicion that `endpoint_url` is ignored was refuted: 0.4.1 reached that ser
 now names the profile's endpoint, so such a store counts once more as used for the first time.
 
 Keys after a line with brackets were lost in the same way. `AwsProfileFile` is now the only reader of a profile's keys and process, under names in any case.
+
+An independent tester found that the SDK's general `endpoint_url` then hid a `services` setting after such a line, so a job read another server
+(`aws_services_endpoint_after_brackets`). `AwsProfileFile` now alone decides the endpoint, and the SDK client's own lookup is disabled.
+Test: `test_services_section_after_line_with_brackets_overrides_general_endpoint`.

@@ -2,10 +2,9 @@
 
 #include <aws/core/Aws.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
-#include <aws/core/config/ConfigAndCredentialsCacheManager.h>
-#include <aws/core/config/EndpointResolver.h>
 #include <aws/core/internal/AWSHttpResourceClient.h>
 #include <aws/core/utils/StringUtils.h>
+#include <aws/s3/S3EndpointProvider.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -62,10 +61,9 @@ const AwsProfileFile& get_config_file() {
   return *file;
 }
 
-// Returns the profile's region if the SDK has found none, or else an empty string.
+// Returns the profile's region if no variable names one, or else an empty string.
 std::string get_fallback_region() {
-  const bool has_region = !get_first_variable({"AWS_REGION", "AWS_DEFAULT_REGION"}).empty() ||
-                          !Aws::Config::GetCachedConfigValue(Aws::Auth::GetConfigProfileName(), "region").empty();
+  const bool has_region = !get_first_variable({"AWS_REGION", "AWS_DEFAULT_REGION"}).empty();
   return has_region ? "" : get_config_file().get_value("region");
 }
 
@@ -77,9 +75,8 @@ bool ignores_profile_endpoint() {
 
 // Returns whether the profile's server expects the bucket in the host name.
 bool requires_virtual_addressing() {
-  return get_endpoint_variable().empty() &&
-         (Aws::Config::GetCachedConfigValue(Aws::Auth::GetConfigProfileName(), "addressing_style") == "virtual" ||
-          get_config_file().get_value("s3.addressing_style") == "virtual");
+  return get_endpoint_variable().empty() && (get_config_file().get_value("addressing_style") == "virtual" ||
+                                             get_config_file().get_value("s3.addressing_style") == "virtual");
 }
 
 Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options, const std::string& region) {
@@ -100,6 +97,16 @@ Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options, co
   return configuration;
 }
 
+// Given a service name and no endpointOverride, the SDK would look up an endpoint with its own profile parser.
+class ExplicitEndpointProvider final : public Aws::S3::Endpoint::S3EndpointProvider {
+ public:
+  using S3EndpointProvider::InitBuiltInParameters;
+  void InitBuiltInParameters(const Aws::S3::S3ClientConfiguration& configuration,
+                             const Aws::String& /*service_name*/) override {
+    InitBuiltInParameters(configuration);
+  }
+};
+
 void ensure_sdk_initialized() {
   static std::once_flag initialization_flag;
   std::call_once(initialization_flag, initialize_sdk);
@@ -110,8 +117,7 @@ void ensure_sdk_initialized() {
 std::string get_configured_endpoint() {
   if (std::string url = get_endpoint_variable(); !url.empty()) return url;
   ensure_sdk_initialized();
-  const std::string url = Aws::Config::EndpointResolver::EndpointSource("s3", Aws::Auth::GetConfigProfileName());
-  return url.empty() && !ignores_profile_endpoint() ? get_config_file().get_s3_endpoint() : url;
+  return ignores_profile_endpoint() ? "" : get_config_file().get_s3_endpoint();
 }
 
 std::shared_ptr<S3CredentialsProvider> create_credentials_provider(const S3Options& options) {
@@ -121,7 +127,8 @@ std::shared_ptr<S3CredentialsProvider> create_credentials_provider(const S3Optio
 
 std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options, const std::string& region,
                                                      const std::shared_ptr<S3CredentialsProvider>& credentials) {
-  return std::make_unique<Aws::S3::S3Client>(credentials, nullptr, create_configuration(options, region));
+  return std::make_unique<Aws::S3::S3Client>(credentials, std::make_shared<ExplicitEndpointProvider>(),
+                                             create_configuration(options, region));
 }
 
 }  // namespace exactsplit

@@ -151,3 +151,12 @@ def test_uses_region_after_line_with_brackets(tmp_path):
     (tmp_path / "keys").write_text(PROFILE_TEXT)
     settings = "credential_process = true 'roles[0]'\nregion = eu-west-3\nendpoint_url = http://localhost:9000"
     assert "/eu-west-3/s3/aws4_request" in log_profile_requests(tmp_path, f"[default]\n{settings}\n")
+
+
+def test_services_section_after_line_with_brackets_overrides_general_endpoint(tmp_path):
+    messages = log_profile_requests(
+        tmp_path,
+        "[default]\nendpoint_url = http://localhost:9000/general\ncredential_process = true 'roles[0]'\n"
+        "services = bank\n[services bank]\ns3 =\n  endpoint_url = http://localhost:9000/\n",
+    )
+    assert f" /{BUCKET}/store/" in messages
