@@ -29,3 +29,7 @@ every footer, and refused a view that replaces the column. The optimized plan sh
 **Open.** After `CREATE TABLE AS`, the table equals one with valid float64 values that need other decisions, so no query can be right for both.
 `test_sql_reads_copied_or_renamed_wide_decimal` is expected to fail. The check also misses a view that renames the column:
 checking all names would refuse a join on a wide key. Refusing the type in `apply` would only take away the one right result.
+
+An independent tester found views whose optimized plan DuckDB cannot serialize (`sql_wide_decimal_unchecked_in_view`). The check now uses the unoptimized plan
+for them. That covers `ORDER BY` with `LIMIT`, where it also fails if the view replaces the column. With a scan of CSV or a DataFrame, neither plan can be serialized,
+and failing for that would refuse every CSV input. Test: `test_sql_fails_for_wide_decimal_without_optimized_plan`, whose join is expected to fail.

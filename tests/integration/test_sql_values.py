@@ -101,3 +101,22 @@ def test_sql_fails_for_wide_decimal_in_a_filter_that_keeps_no_row(tmp_path, thre
 )
 def test_sql_reads_copied_or_renamed_wide_decimal(tmp_path, threshold_policy, column_name, statement):
     assert query_wide_decimal_file(tmp_path, threshold_policy.replace('"x"', f'"{column_name}"'), statement) == [2, 3]
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "ORDER BY z LIMIT 2",
+        pytest.param(
+            "JOIN read_csv('{directory}/keys.csv') USING (z)",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="DuckDB cannot serialize a plan with a CSV scan"
+            ),
+        ),
+    ],
+)
+def test_sql_fails_for_wide_decimal_without_optimized_plan(tmp_path, threshold_policy, clause):
+    (tmp_path / "keys.csv").write_text("z\n0.5\n2\n")
+    statement = f"CREATE VIEW input AS FROM file {clause.format(directory=tmp_path)}"
+    with pytest.raises(duckdb.InvalidInputException, match="column X is a Parquet decimal"):
+        query_wide_decimal_file(tmp_path, threshold_policy, statement)
