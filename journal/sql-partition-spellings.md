@@ -16,3 +16,7 @@ unless the batch is large enough for the check of absent categories. So do order
 **Test.** `test_sql_fails_for_partition_spelling_of_stratum` and `test_sql_filter_fails_for_iceberg_directory_of_its_operand`, with one case that is expected to fail.
 
 **Cost.** Longer SQL. Its speed was not measured.
+
+**Regression.** A second tester's plain file had both `spring sale` and `spring+sale`, so no export could filter it (`sql_plus_value_fails`). A query cannot tell
+that from a directory, so it still fails by default, but `--distinct-spellings` omits the check, as the error says. The check also precedes the
+comparison of intervals, which took `(0,+5]` for another one. Test: `test_sql_filter_with_distinct_spellings_distinguishes_plus_sign`.

@@ -135,8 +135,10 @@ class QueryBuilder {
  public:
   QueryBuilder(const Policy& policy, SqlChecks checks) : policy_(policy), checks_spellings_(checks.checks_spellings) {
     for (const FilterCondition& condition : policy.settings.filter) add_source_column(condition.column);
-    filter_ = format_sql_filter(policy.settings, {std::bind_front(&QueryBuilder::add_conversion, this),
-                                                  std::bind_front(&QueryBuilder::add_expression, this)});
+    filter_ = format_sql_filter(
+        policy.settings,
+        {std::bind_front(&QueryBuilder::add_conversion, this), std::bind_front(&QueryBuilder::add_expression, this)},
+        checks_spellings_);
     filter_conversions_ = std::exchange(conversions_, {});
     for (const PolicyNode& node : policy.nodes) {
       if (!node.split)

@@ -69,8 +69,12 @@ std::string format_time(Timestamp time) { return fmt::format("HUGEINT '{}'", tim
 
 class ConditionBuilder {
  public:
-  ConditionBuilder(const Settings& settings, const FilterCondition& condition, const SqlColumnAdders& columns)
-      : condition_(condition), columns_(columns), rules_(create_cell_rules(settings, condition.column)) {
+  ConditionBuilder(const Settings& settings, const FilterCondition& condition, const SqlColumnAdders& columns,
+                   bool checks_spellings)
+      : condition_(condition),
+        columns_(columns),
+        checks_spellings_(checks_spellings),
+        rules_(create_cell_rules(settings, condition.column)) {
     value_ = condition.is_numeric ? add_column("as number or NaN", format_sql_number_or_nan(condition.column, rules_))
                                   : columns.add_conversion(condition.column, ColumnKind::kCategorical);
     add_case(value_ + " IS NULL", "false");
@@ -85,14 +89,14 @@ class ConditionBuilder {
 
   [[nodiscard]] std::string format_test() const { return fmt::format("CASE{} END", cases_); }
 
-  [[nodiscard]] std::string format_error() const {
+  [[nodiscard]] std::string format_error(std::string_view remedy = "spell both alike") const {
     const std::string operand = condition_.is_numeric           ? condition_.format_operand()
                                 : is_date_condition(condition_) ? "the date " + text_
                                                                 : quote_text(text_);
     const std::string name = format_sql_text(condition_.column);
-    const std::string message = fmt::format(
-        R"(concat('column ', {}, ' has the value "', {}, '", which cannot be compared with ', {}, '; spell both alike'))",
-        name, value_, format_sql_text(operand));
+    const std::string message =
+        fmt::format(R"(concat('column ', {}, ' has the value "', {}, '", which cannot be compared with ', {}, '; {}'))",
+                    name, value_, format_sql_text(operand), remedy);
     if (condition_.is_numeric)
       return fmt::format("if(isnan({}), {}, error({}))", value_, format_sql_number_error(condition_.column), message);
     if (lost_nanoseconds_.empty()) return fmt::format("error({})", message);
@@ -155,16 +159,18 @@ class ConditionBuilder {
     add_final_case(format_byte_comparison());
   }
 
+  // DuckDB reads an Iceberg directory, where a space is '+', instead of the stored cell. "A+" is no spelling of "A".
+  void add_encoded_space_case() {
+    if (!checks_spellings_ || text_.find(' ') == std::string::npos) return;
+    add_case(fmt::format("contains({0}, '+') AND trim({0}, '+') = trim(replace({1}, ' ', '+'), '+')", value_, operand_),
+             format_error("read an Iceberg table with hive_partitioning=false, or export with --distinct-spellings"));
+  }
+
   void add_equality_cases() {
     static const std::regex code_pattern(R"(\d+[eE]\d+)");
+    add_encoded_space_case();
     add_interval_case();
     add_case(fmt::format("{} = {}", value_, operand_), fmt::to_string(comparison_ == "="));
-    // DuckDB reads an Iceberg directory, where a space is '+', instead of the stored cell. "A+" is no spelling of "A".
-    if (text_.find(' ') != std::string::npos) {
-      add_case(
-          fmt::format("contains({0}, '+') AND trim({0}, '+') = trim(replace({1}, ' ', '+'), '+')", value_, operand_),
-          "NULL");
-    }
     if (const std::optional<std::string> digits = parse_uuid_digits(text_))
       add_case(fmt::format("replace(lower({}), '-', '') = {}", value_, format_sql_text(*digits)), "NULL");
     if (text_.find_first_not_of("0123456789") == std::string::npos)
@@ -243,6 +249,7 @@ class ConditionBuilder {
 
   const FilterCondition& condition_;
   const SqlColumnAdders& columns_;
+  const bool checks_spellings_;
   const CellRules rules_;
   const std::string_view comparison_ =
       condition_.comparison == Comparison::kEqual ? "=" : get_name(condition_.comparison);
@@ -256,12 +263,12 @@ class ConditionBuilder {
 
 }  // namespace
 
-std::string format_sql_filter(const Settings& settings, const SqlColumnAdders& columns) {
+std::string format_sql_filter(const Settings& settings, const SqlColumnAdders& columns, bool checks_spellings) {
   if (settings.filter.empty()) return "true";
   std::vector<std::string> tests;
   std::string errors;
   for (const FilterCondition& condition : settings.filter) {
-    const ConditionBuilder builder(settings, condition, columns);
+    const ConditionBuilder builder(settings, condition, columns, checks_spellings);
     tests.push_back(builder.format_test());
     errors += fmt::format("\n    WHEN {} IS NULL THEN {}", tests.back(), builder.format_error());
   }

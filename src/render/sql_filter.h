@@ -17,7 +17,8 @@ struct SqlColumnAdders {
 };
 
 // Returns a DuckDB expression that is true for the rows that pass settings.filter. It raises an error for a cell that a
-// job cannot compare either, unless another condition removes the row. Thread-safe.
-std::string format_sql_filter(const Settings& settings, const SqlColumnAdders& columns);
+// job cannot compare either, unless another condition removes the row. With `checks_spellings`, so does a cell that has
+// '+' for the spaces of an operand. Thread-safe.
+std::string format_sql_filter(const Settings& settings, const SqlColumnAdders& columns, bool checks_spellings);
 
 }  // namespace exactsplit

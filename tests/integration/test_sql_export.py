@@ -289,6 +289,7 @@ def test_sql_fails_for_partition_spelling_of_stratum(cluster, tmp_path, stratum,
     [
         "36 months",
         " 36 months",
+        "(0, 5]",
         pytest.param(
             "A ",
             marks=pytest.mark.xfail(
@@ -310,3 +311,13 @@ def test_sql_filter_fails_for_iceberg_directory_of_its_operand(cluster, tmp_path
         connection.read_parquet(str(directory / "data/*"), hive_partitioning=True).create_view("input")
         with pytest.raises(duckdb.Error, match="cannot be compared"):
             connection.sql(query).fetchall()
+
+
+@pytest.mark.parametrize(("operator", "expected_row_count"), [("==", 400), ("!=", 800)])
+def test_sql_filter_with_distinct_spellings_distinguishes_plus_sign(cluster, tmp_path, operator, expected_row_count):
+    job = create_job(input={"filter": [{"column": "term", "op": operator, "value": "10 years"}]})
+    table = create_table(term=["10 years", "10+years", "other"] * 400)
+    policy_text = cluster.compute_policy(write_job(tmp_path, job, [table]))
+    with pytest.raises(duckdb.Error, match="export with --distinct-spellings"):
+        query_decisions(tmp_path, policy_text)
+    assert len(query_decisions(tmp_path, policy_text, flags=["--distinct-spellings"])) == expected_row_count
