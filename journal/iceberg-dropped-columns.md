@@ -16,3 +16,6 @@ Iceberg stores `loan amount` as `loan_x20amount`. An escaped name now counts as 
 A job must use the stored name, which the error gives if `columns` has the other. With `columns`, only their directories are checked.
 
 Tests: `test_accepts_escaped_column_name` and `test_checks_directory_of_escaped_column_only_if_job_may_read_it`. Cost: none.
+
+That check of the field id then refused an unused column `a b` that was dropped and added again, as a tester noted. With `columns`, an escaped name
+is now checked only if it is listed. Test: `test_ignores_field_id_of_unused_escaped_column`.

@@ -64,6 +64,7 @@ def _check_files(
     job_names = set(() if columns is None else columns)
     if absent_names := sorted(job_names - fields.keys()):
         raise ValueError(f"it has no column {absent_names[0]!r}")
+    checked_names = set(fields) if columns is None else job_names | {field.name for field in schema}
     mapped_ids = {name: field.field_id for field in table.name_mapping() or [] for name in field.names}
 
     def check_file(file: "DataFile") -> list[tuple[str, str, pa.Scalar]]:
@@ -74,7 +75,7 @@ def _check_files(
         if not any(stored_ids.values()):  # Such a file was written before it was added to the table.
             stored_ids = {name: mapped_ids.get(name) for name in stored_ids}
         for name, field_id in stored_ids.items():
-            if name in fields and field_id != _get_field_id(fields[name]):
+            if name in checked_names and field_id != _get_field_id(fields[name]):
                 raise ValueError(
                     f"in {file.file_path!r}, the name {name!r} identifies another column: field_id={field_id}, "
                     f"expected {_get_field_id(fields[name])}; rewrite its data files, or export it to plain Parquet"

@@ -125,3 +125,11 @@ def test_checks_directory_of_escaped_column_only_if_job_may_read_it():
 
 def test_columns_may_be_a_pandas_index():
     assert list_iceberg_files(create_mock_table(), columns=pd.Index(["x", "p"])) == ["/data/0.parquet"]
+
+
+def test_ignores_field_id_of_unused_escaped_column():
+    table = create_mock_table(stored_name="a_x20b")
+    table.scan().projection().as_arrow.return_value = [create_field("a b", 4), create_field("p", 2)]
+    assert list_iceberg_files(table, columns=["p"]) == ["/data/0.parquet"]
+    with pytest.raises(RefusedError, match="identifies another column"):
+        list_iceberg_files(table)
