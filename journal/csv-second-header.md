@@ -22,6 +22,9 @@ A third tester found cumulative checkboxes refused: the last is checked only in 
 Such a name may now instead be in its own column, if that has at most one value. The record must still lack a name and hold another column's value,
 which a repeated header never does. Test: `-k cumulative`.
 
+A fourth found them refused if the label `yes` needs the last checkbox, or a checkbox has two unchecked values (`cumulative_checkboxes_still_refused`).
+A text is now also a value if 16 of the first 64 distinct records that could be headers share it. A repeated header counts once. Test: `-k many_distinct`.
+
 **Limit.** A header that shares at most half of its names with the first equals a row of text.
 
 **Test.** `test_csv_structure.py`, also with valid rows whose values are column names.

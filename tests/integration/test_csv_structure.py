@@ -142,6 +142,21 @@ def format_cumulative_table():
     return format_unquoted([["id", *names, "accepted"], *rows], ",")
 
 
+@pytest.mark.parametrize(("later_text", "min_accepted_count"), [("No", 4), ("Skipped", 0)])
+def test_cumulative_checkboxes_of_many_distinct_records_are_rows(cluster, tmp_path, later_text, min_accepted_count):
+    names = ["email", "sms", "phone", "post"]
+    rows = [["id", *names, "accepted"]]
+    for index in range(400):
+        checked_count = index % 5
+        cells = [*names[:checked_count], "No", *[later_text] * 3][:4]
+        rows.append([f"L{index}", *cells, "yes" if index % 3 and checked_count >= min_accepted_count else "no"])
+    text = format_unquoted(rows, ",")
+    assert json.loads(cluster.compute_policy(write_checkbox_job(tmp_path, text)))["row_count"] == 400
+    for header in ["id,email,sms,phone,post,accepted\n", "key,email,sms,phone,post,y\n"]:
+        repeated_text = text.replace("\n", "\n" + header * 20, 1)
+        assert "is a second header" in cluster.read_refusal(write_checkbox_job(tmp_path, repeated_text))
+
+
 def test_cumulative_checkboxes_are_rows(cluster, tmp_path):
     assert (
         json.loads(cluster.compute_policy(write_checkbox_job(tmp_path, format_cumulative_table())))["row_count"] == 10

@@ -30,7 +30,8 @@ class HeaderMatcher {
   // The non-null cells of a column's first rows.
   struct ColumnSample {
     bool has_only_names = true;
-    std::vector<uint64_t> value_checksums;  // Of the first distinct texts in records that cannot be headers.
+    // Of the first distinct texts in records that cannot be headers, or in many distinct records that could be.
+    std::vector<uint64_t> value_checksums;
 
     [[nodiscard]] bool has_value(const std::string& text) const;
   };
