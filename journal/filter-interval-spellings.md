@@ -57,6 +57,10 @@ and `--allow-drift`, 625 of the 2,400 rows of a mixed DataFrame's CSV file then 
 two categories for equal intervals would be wrong too. Tests: `test_refuses_feature_with_two_spellings_of_an_interval`, which replaces the test of merging,
 and `test_refuses_fixed_split_with_other_spelling_of_an_interval`. A job that names reader version 3 or less keeps the spelling of its release.
 
+**Open.** A policy that 0.4.1 trained on a DataFrame with float bounds refuses that DataFrame in any store if `missing_values` lists an interval
+(`earlier_policy_refuses_missing_interval`, from an independent tester). Respelling in the client would silently misroute a policy trained on a file,
+where the entry matched no cell. `test_earlier_policy_with_missing_interval_routes_its_training_rows` is expected to fail, and passes with the listed texts.
+
 **Tried and undone.** All spellings shared one bin, and a policy that split on an interval had a new key, which routing and SQL followed. That
 removed this refusal and the one of `compare_policies`. But it changed the digest of every correct policy on a `pd.cut` column, added a key to a
 released format, and silently merged texts such as `(v2.0)` and `(v2)`. Two refusals that name their cause are the smaller harm.

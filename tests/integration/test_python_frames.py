@@ -172,6 +172,27 @@ def test_reader_version_3_keeps_its_spelling_of_intervals(interval_frames):
     assert policies[0] == policies[1]
 
 
+@pytest.mark.parametrize(
+    "uses_texts",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=RefusedError, reason="a policy does not record which spelling its rows had"
+            ),
+        ),
+    ],
+)
+def test_earlier_policy_with_missing_interval_routes_its_training_rows(interval_frames, uses_texts):
+    rows = interval_frames[1]
+    members = {"features": ["channel"], "missing_values": {"channel": ["(0, 9]"]}, "input": {"reader_version": 3}}
+    policy = train_policy(rows, **members)
+    if uses_texts:
+        rows = rows.assign(channel=rows.channel.cat.rename_categories(["(-9, 0]", "(0, 9]"]))
+    pd.testing.assert_frame_equal(compute_decisions(policy, rows), compute_decisions(policy, interval_frames[0]))
+
+
 def test_evaluation_needs_no_function_of_recent_pyarrow(data, policy, monkeypatch):
     monkeypatch.delattr(pa, "uuid")
     rows = data[::2].assign(notes=None, rounded=pd.array([100] * 600, pd.ArrowDtype(pa.decimal128(5, -2))))
