@@ -76,3 +76,11 @@ These are times of `POST /v1/inventories` on one loaded machine:
 By extrapolation, 1,000 workers add 1 to 2 s, or 8 s with 1,024 directories.
 
 **Limit.** Only the 1,024 shallowest directories are compared, and a peer reports at most 1,024 entries. Network file systems and FUSE were not tested.
+
+## Bugs in the comparison of directories
+
+Found by an independent tester of that fix.
+
+**An entry that the job's reader version skips left the job waiting**, as `_batch=1` does in version 1. Peers selected entries by the latest version,
+so it "appeared after the listing" on every attempt. Each compared path now carries the listing's reader version and root.
+Test: `test_entry_that_the_reader_version_skips_is_ignored`.

@@ -242,3 +242,15 @@ def test_job_is_refused_if_a_copy_of_the_input_has_more_files(deployment, job):
     status = worker.wait_for_outcome(worker.submit_job(replace_input(job, paths=[MOUNT_PATH])))
     assert status["state"] == "refused" and peer.address in status["error"]
     assert list_files(job)[2].name in status["error"]
+
+
+@pytest.mark.parametrize("machine_indices", [[0, 1], [1]])
+@pytest.mark.parametrize(("reader_version", "suffix", "name"), [(1, "", "_batch=1"), (3, "/volume?", "volumeé")])
+def test_entry_that_the_reader_version_skips_is_ignored(deployment, job, reader_version, suffix, name, machine_indices):
+    worker, _ = (start_with_volumes(deployment, job, each) for each in ([0, 1, 2], [0, 1]))
+    for machine_index in machine_indices:
+        shutil.copytree(list_files(job)[0].parent, get_mount_point(deployment, machine_index, 0).with_name(name))
+    job = replace_input(job, reader_version=reader_version)
+    mounted_job = replace_input(job, paths=[MOUNT_PATH + suffix])
+    assert worker.request_document("/v1/inventories", {"job": mounted_job})["row_count"] == 6000
+    assert worker.run_job(mounted_job) == worker.run_job(job)

@@ -45,7 +45,7 @@ void collect_unlisted_entries(const SelectedPath& directory, const DirectorySumm
   const FileOperationScope scope(directory.first);
   const std::string version = find_path_version(directory.first);
   if (summary.bucket_checksums.empty() || is_same_version(version, summary.version)) return;
-  const PathPattern pattern(directory.second);
+  const PathPattern pattern = directory.second.create_pattern();
   std::vector<uint64_t> differences = summary.bucket_checksums;
   visit_selected_entries(directory.first, pattern, [&](const fs::directory_entry&, uint64_t checksum) {
     differences[checksum % differences.size()] -= checksum;

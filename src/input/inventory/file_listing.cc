@@ -135,7 +135,7 @@ class FileLister {
   struct Selection {
     std::string root_uri;  // Ends in "/".
     PathPattern pattern;
-    std::string absolute_pattern;
+    PathSelection absolute_pattern;
   };
 
   void run_unless_denied(const auto& list_path) {
@@ -150,8 +150,7 @@ class FileLister {
   }
 
   // The path of a directory ends in "/".
-  [[nodiscard]] bool is_selected(const PathPattern& pattern, const std::string& relative_path) const {
-    if (is_version_1_ && has_hidden_component(relative_path, reader_version_)) return false;
+  [[nodiscard]] static bool is_selected(const PathPattern& pattern, const std::string& relative_path) {
     return relative_path.ends_with('/') ? pattern.selects_descendant(relative_path) : pattern.selects(relative_path);
   }
 
@@ -221,8 +220,10 @@ class FileLister {
     probe_ancestors(entry);
     used_directories_.insert(append_slash(entry.path()));
     const std::string pattern = uri.substr(root.size()) + (has_final_slash && root != uri ? "/" : "");
-    add_directory({append_slash(root_uri), PathPattern(pattern, reader_version_), append_slash(root_uri) + pattern}, "",
-                  entry);
+    const std::string directory_uri = append_slash(root_uri);
+    add_directory({directory_uri, PathPattern(pattern, reader_version_, /*root_size=*/0),
+                   PathSelection(directory_uri, pattern, reader_version_)},
+                  "", entry);
   }
 
   void probe_ancestors(const fs::path& canonical_path) {
@@ -365,7 +366,7 @@ class FileLister {
       objects = list_s3_objects({location.bucket, root});
     }
     if (!objects.empty())
-      return add_s3_objects({location.bucket, root}, PathPattern(pattern, reader_version_), objects);
+      return add_s3_objects({location.bucket, root}, PathPattern(pattern, reader_version_, /*root_size=*/0), objects);
     if (is_only_counting_) return;
     if (may_be_object && client.head_object(object)) return add_s3_file(object_uri);
     throw_refused("cannot list input path {}: no such object or prefix", quote_text(path));

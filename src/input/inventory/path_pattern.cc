@@ -41,16 +41,25 @@ bool has_hidden_component(std::string_view relative_path, uint32_t reader_versio
   });
 }
 
-PathPattern::PathPattern(std::string_view pattern, uint32_t reader_version)
-    : reader_version_(reader_version), matches_only_directories_(reader_version >= 4 && pattern.ends_with('/')) {
+PathPattern::PathPattern(std::string_view pattern, uint32_t reader_version, size_t root_size)
+    : reader_version_(reader_version),
+      root_size_(root_size),
+      matches_only_directories_(reader_version >= 4 && pattern.ends_with('/')) {
   for (const std::string_view component : split_path(pattern)) components_.emplace_back(component);
   components_.emplace_back(kAnyDirectories);
 }
 
-bool PathPattern::selects(std::string_view path) const { return match_prefixes(path).back(); }
+bool PathPattern::is_skipped_by_version_1(std::string_view path) const {
+  return reader_version_ == 1 && root_size_ < path.size() &&
+         has_hidden_component(path.substr(root_size_), reader_version_);
+}
+
+bool PathPattern::selects(std::string_view path) const {
+  return !is_skipped_by_version_1(path) && match_prefixes(path).back();
+}
 
 bool PathPattern::selects_descendant(std::string_view directory) const {
-  return std::ranges::count(match_prefixes(directory), true) > 0;
+  return !is_skipped_by_version_1(directory) && std::ranges::count(match_prefixes(directory), true) > 0;
 }
 
 std::vector<bool> PathPattern::match_prefixes(std::string_view path) const {

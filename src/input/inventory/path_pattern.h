@@ -29,7 +29,10 @@ bool has_hidden_component(std::string_view relative_path, uint32_t reader_versio
 // precedes a final "/" matches only directories. Performs no I/O.
 class PathPattern {
  public:
-  explicit PathPattern(std::string_view pattern, uint32_t reader_version = kLatestReaderVersion);
+  // `root_size` is the length of a listing's root in the matched paths. Reader version 1 selects no hidden component
+  // after it, even if the pattern spells it out.
+  explicit PathPattern(std::string_view pattern, uint32_t reader_version = kLatestReaderVersion,
+                       size_t root_size = std::string_view::npos);
 
   // Returns whether `path` or one of its ancestors matches. A hidden name counts only if the pattern spells out its
   // first character, as in a listing.
@@ -41,8 +44,10 @@ class PathPattern {
  private:
   // Element i of the result says whether the first i components can consume `path`.
   [[nodiscard]] std::vector<bool> match_prefixes(std::string_view path) const;
+  [[nodiscard]] bool is_skipped_by_version_1(std::string_view path) const;
 
   uint32_t reader_version_;
+  size_t root_size_;
   bool matches_only_directories_;
   std::vector<std::string> components_;  // The last one is "**".
 };

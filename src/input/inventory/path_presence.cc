@@ -40,7 +40,7 @@ bool is_path_present(const SelectedPath& path) {
   const FileOperationScope scope(path.first);
   try {
     const fs::file_status status = fs::status(path.first);
-    return fs::is_directory(status) ? has_child_with_data(path.first, PathPattern(path.second))
+    return fs::is_directory(status) ? has_child_with_data(path.first, path.second.create_pattern())
                                     : fs::is_regular_file(status);
   } catch (const fs::filesystem_error& error) {
     if (is_permanent(error)) return false;
@@ -54,7 +54,7 @@ bool has_files_at_paths(const std::vector<std::string>& paths) {
     const FileOperationScope scope(path);
     fs::path root = path;
     for (std::error_code error; has_wildcard(root.native()) && !fs::exists(root, error);) root = root.parent_path();
-    return is_path_present({root, root});
+    return is_path_present({root, root.native()});
   });
 }
 

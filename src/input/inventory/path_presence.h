@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <nlohmann/json.hpp>
 #include <set>
 #include <string>
 #include <utility>
@@ -13,8 +14,25 @@ namespace exactsplit {
 
 class FileListMemory;
 
-// An absolute path, and the absolute PathPattern that selects the job's files below it.
-using SelectedPath = std::pair<std::string, std::string>;
+// The arguments of a PathPattern that selects the same absolute paths as a listing.
+struct PathSelection {
+  PathSelection() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor): a path selects the files below itself.
+  PathSelection(const std::string& root, const std::string& relative_pattern = "",
+                uint32_t version = kLatestReaderVersion)
+      : pattern(root + relative_pattern), reader_version(version), root_size(root.size()) {}
+
+  [[nodiscard]] PathPattern create_pattern() const { return PathPattern(pattern, reader_version, root_size); }
+  auto operator<=>(const PathSelection&) const = default;
+
+  std::string pattern;
+  uint32_t reader_version = kLatestReaderVersion;
+  size_t root_size = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PathSelection, pattern, reader_version, root_size)
+
+// An absolute path, and the selection of the job's files below it.
+using SelectedPath = std::pair<std::string, PathSelection>;
 using PathSet = std::set<SelectedPath>;
 
 // Returns false for an I/O error, after which a retry may succeed.

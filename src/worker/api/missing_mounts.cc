@@ -24,7 +24,7 @@ using VolumesByPath = std::map<SelectedPath, Volume>;
   constexpr size_t kMaxSampleSize = 1024;
   for (size_t index = 0; index < files.size(); index += files.size() / kMaxSampleSize + 1) {
     // An empty file may be a marker in a mount point.
-    if (!is_uri(files[index].uri) && files[index].size_bytes != 0) paths.emplace(files[index].uri, "");
+    if (!is_uri(files[index].uri) && files[index].size_bytes != 0) paths.emplace(files[index].uri, PathSelection());
   }
   throw MissingMountError(message, std::move(paths));
 }
