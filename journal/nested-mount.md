@@ -84,3 +84,8 @@ Found by an independent tester of that fix.
 **An entry that the job's reader version skips left the job waiting**, as `_batch=1` does in version 1. Peers selected entries by the latest version,
 so it "appeared after the listing" on every attempt. Each compared path now carries the listing's reader version and root.
 Test: `test_entry_that_the_reader_version_skips_is_ignored`.
+
+**Rows were dropped if the input was the root of each machine's own disk.** Such roots have equal inodes, so the peer took them for one directory
+that a writer had changed. It now reports those entries separately. The acceptor reads its own version of the directory before and after it fetches
+the peer's, and counts them if only the peer's differs. That costs one more request for each changed directory and peer. A write to the acceptor's
+directory during that request still hides them. Test: `test_job_counts_directory_on_a_disk_with_an_equal_root_inode`.

@@ -254,3 +254,16 @@ def test_entry_that_the_reader_version_skips_is_ignored(deployment, job, reader_
     mounted_job = replace_input(job, paths=[MOUNT_PATH + suffix])
     assert worker.request_document("/v1/inventories", {"job": mounted_job})["row_count"] == 6000
     assert worker.run_job(mounted_job) == worker.run_job(job)
+
+
+def test_job_counts_directory_on_a_disk_with_an_equal_root_inode(deployment, job):
+    directory = deployment.directory / "disk"
+    directory.mkdir()
+    script, workers = f"mount -t tmpfs tmpfs '{directory}'", []
+    for index, path in enumerate(list_files(job)):
+        script += f"; mkdir '{directory}/volume{index}'; ln -s '{path}' '{directory}/volume{index}'"
+        workers.append(
+            deployment.start_worker(launcher=[*UNSHARE, "--mount", "sh", "-ec", script + '; exec "$@"', "sh"])
+        )
+    for worker in workers:
+        assert worker.run_job(replace_input(job, paths=[str(directory)])) == worker.run_job(job)

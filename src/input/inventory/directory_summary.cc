@@ -41,7 +41,8 @@ std::string find_path_version(const std::string& path) {
   }
 }
 
-void collect_unlisted_entries(const SelectedPath& directory, const DirectorySummary& summary, PathSet& paths) {
+void collect_unlisted_entries(const SelectedPath& directory, const DirectorySummary& summary,
+                              UnlistedEntries& entries) {
   const FileOperationScope scope(directory.first);
   const std::string version = find_path_version(directory.first);
   if (summary.bucket_checksums.empty() || is_same_version(version, summary.version)) return;
@@ -50,18 +51,23 @@ void collect_unlisted_entries(const SelectedPath& directory, const DirectorySumm
   visit_selected_entries(directory.first, pattern, [&](const fs::directory_entry&, uint64_t checksum) {
     differences[checksum % differences.size()] -= checksum;
   });
-  // Writers and caches explain other entries in a shared directory. Copies of a disk image also have equal inodes.
   const bool may_be_shared = may_have_same_inode(version, summary.version);
+  // Without stable inodes, a client's cache explains any entry on the same mount.
+  const bool may_be_cached = has_unknown_inode(version) || has_unknown_inode(summary.version);
   visit_selected_entries(directory.first, pattern, [&](const fs::directory_entry& entry, uint64_t checksum) {
-    if (differences[checksum % differences.size()] == 0 || paths.size() >= kMaxComparedPathCount) return;
+    if (differences[checksum % differences.size()] == 0) return;
+    PathSet* paths = &entries.paths;
     try {
-      if (may_be_shared && (!entry.is_directory() || find_mount_point(entry) == find_mount_point(directory.first)))
-        return;
-      if (!has_data(entry, pattern)) return;
+      if (may_be_shared && (!entry.is_directory() || find_mount_point(entry) == find_mount_point(directory.first))) {
+        if (may_be_cached) return;
+        paths = &entries.equal_inode_paths;
+      }
+      if (paths->size() >= kMaxComparedPathCount || !has_data(entry, pattern)) return;
     } catch (const fs::filesystem_error& error) {
       if (is_permanent(error)) return;
     }
-    if (is_valid_utf8(entry.path().native())) paths.emplace(entry.path(), directory.second);
+    if (paths->size() < kMaxComparedPathCount && is_valid_utf8(entry.path().native()))
+      paths->emplace(entry.path(), directory.second);
   });
 }
 

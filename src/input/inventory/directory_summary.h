@@ -30,8 +30,15 @@ struct ListedDirectory {
 // Returns the version of a file or directory, or "" if it cannot be opened.
 std::string find_path_version(const std::string& path);
 
-// Adds to `paths` the entries of `directory` with data that the listing of `summary` may have lacked, and a few that it
-// had, until it has kMaxComparedPathCount. Reads `directory` only if its version differs. Ignores its I/O errors.
-void collect_unlisted_entries(const SelectedPath& directory, const DirectorySummary& summary, PathSet& paths);
+struct UnlistedEntries {
+  PathSet paths;
+  // Their directory has the listed one's inode. Either it is that directory and a writer has added them, or the inodes
+  // are equal by chance, as for the roots of two disks.
+  PathSet equal_inode_paths;
+};
+
+// Adds to `entries` those of `directory` with data that the listing of `summary` may have lacked, and a few that it
+// had, until a set has kMaxComparedPathCount. Reads `directory` only if its version differs. Ignores its I/O errors.
+void collect_unlisted_entries(const SelectedPath& directory, const DirectorySummary& summary, UnlistedEntries& entries);
 
 }  // namespace exactsplit

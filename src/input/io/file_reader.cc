@@ -246,10 +246,11 @@ bool is_same_version(const std::string& version, const std::string& expected_ver
          version == erase_inode(expected_version);
 }
 
+bool has_unknown_inode(std::string_view version) { return find_inode_field(version) == kUnknownInode; }
+
 bool may_have_same_inode(std::string_view version, std::string_view other_version) {
-  const std::string_view field = find_inode_field(version);
-  const std::string_view other_field = find_inode_field(other_version);
-  return field == other_field || field == kUnknownInode || other_field == kUnknownInode;
+  return find_inode_field(version) == find_inode_field(other_version) || has_unknown_inode(version) ||
+         has_unknown_inode(other_version);
 }
 
 void check_same_version(const std::string& uri, const std::string& version, const std::string& expected_version) {

@@ -83,6 +83,8 @@ bool is_provisional_version(std::string_view version);
 
 bool is_same_version(const std::string& version, const std::string& expected_version);
 
+bool has_unknown_inode(std::string_view version);
+
 // Returns whether two versions of file-system paths have the same inode, or either has none.
 bool may_have_same_inode(std::string_view version, std::string_view other_version);
 

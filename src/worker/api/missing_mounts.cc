@@ -15,6 +15,7 @@ namespace exactsplit {
 namespace {
 
 using VolumesByPath = std::map<SelectedPath, Volume>;
+using VersionFetcher = std::function<std::string(const std::string& path)>;
 
 [[noreturn]] void throw_missing_mount(PathSet paths, std::span<const InputFile> files, const WorkerIdentity& worker) {
   const std::string message = fmt::format(
@@ -54,6 +55,13 @@ const InputFile* find_nearest_file(std::span<const InputFile> files, std::string
   return nullptr;
 }
 
+// Returns false if the peer has another version of `directory` while this worker's version does not change.
+bool may_share_directory(const std::string& directory, const VersionFetcher& fetch_peer_version) {
+  const std::string version = find_path_version(directory);
+  const std::string peer_version = fetch_peer_version(directory);
+  return peer_version == version || find_path_version(directory) != version;
+}
+
 struct PeerComparison {
   PathSet missing_paths;
   bool has_io_error = false;
@@ -62,13 +70,19 @@ struct PeerComparison {
 
 PeerComparison compare_with_peer(const AbsentPaths& absent_paths, const PathSet& empty_paths,
                                  std::span<const InputFile> files, const WorkerIdentity& peer,
-                                 const VolumesByPath& peer_volumes,
-                                 const std::function<std::string(const std::string& uri)>& fetch_peer_version) {
+                                 const nlohmann::json& response, const VersionFetcher& fetch_peer_version) {
   PeerComparison comparison;
   std::map<const InputFile*, std::string> peer_versions;
-  for (const auto& [path, volume] : peer_volumes) {
+  std::map<std::string, bool> is_shared_by_directory;
+  const PathSet equal_inode_paths = response.value("equal_inode_paths", PathSet());
+  for (const auto& [path, volume] : response.value("present_paths", VolumesByPath())) {
     const bool is_unlisted = absent_paths.is_unlisted_entry(path);
     if (!is_unlisted && !empty_paths.contains(path)) continue;
+    if (is_unlisted && equal_inode_paths.contains(path)) {
+      const auto [entry, is_new] = is_shared_by_directory.try_emplace(path.first.substr(0, path.first.rfind('/') + 1));
+      if (is_new) entry->second = may_share_directory(entry->first, fetch_peer_version);
+      if (entry->second) continue;
+    }
     // A writer may have filled an empty directory since the listing. An automounter adds an entry at its first lookup.
     if (is_path_present(path)) {
       if (is_unlisted) {
@@ -105,11 +119,12 @@ PeerComparison compare_with_peer(const AbsentPaths& absent_paths, const PathSet&
 
 nlohmann::json answer_mount_request(const nlohmann::json& request) {
   if (request.contains("pinned_uri")) return {{"version", find_path_version(request.at("pinned_uri"))}};
-  PathSet paths;
+  UnlistedEntries entries;
   for (const auto& [directory, summary] : request.at("directories").get<DirectorySummaries>())
-    collect_unlisted_entries(directory, summary, paths);
-  paths.merge(request.at("absent_paths").get<PathSet>());
-  return {{"present_paths", find_present_paths(paths)}};
+    collect_unlisted_entries(directory, summary, entries);
+  entries.paths.insert(entries.equal_inode_paths.begin(), entries.equal_inode_paths.end());
+  entries.paths.merge(request.at("absent_paths").get<PathSet>());
+  return {{"present_paths", find_present_paths(entries.paths)}, {"equal_inode_paths", entries.equal_inode_paths}};
 }
 
 std::vector<std::string> list_requested_paths(const nlohmann::json& request) {
@@ -139,7 +154,7 @@ void check_absent_paths(const AbsentPaths& absent_paths, std::span<const InputFi
       const WorkerIdentity& peer = peers[index];
       try {
         PeerComparison comparison = compare_with_peer(
-            absent_paths, empty_paths, files, peer, ask_peer(peer, request).value("present_paths", VolumesByPath()),
+            absent_paths, empty_paths, files, peer, ask_peer(peer, request),
             [&](const std::string& uri) { return ask_peer(peer, {{"pinned_uri", uri}}).value("version", ""); });
         const std::scoped_lock lock(mutex);
         total.missing_paths.merge(comparison.missing_paths);
