@@ -89,3 +89,16 @@ Test: `test_entry_that_the_reader_version_skips_is_ignored`.
 that a writer had changed. It now reports those entries separately. The acceptor reads its own version of the directory before and after it fetches
 the peer's, and counts them if only the peer's differs. That costs one more request for each changed directory and peer. A write to the acceptor's
 directory during that request still hides them. Test: `test_job_counts_directory_on_a_disk_with_an_equal_root_inode`.
+
+**`NOT_MOUNTED.txt` on a peer without the volume got the job refused**, if that peer's mount was as deep as the acceptor's. Such a file is now ignored
+if the peer lacks the nearest pinned file, the extensions differ, and it is text of at most 4,096 bytes with at most one delimited line.
+Test: `test_text_marker_on_unmounted_peer_is_ignored`.
+
+These remain, each with a test that is expected to fail:
+
+| Case | Why it is open |
+|---|---|
+| A stale data file on such a peer refuses the job | Ignoring it would drop rows where each machine holds a part of the input |
+| A member's stale copy of a pinned file refuses the job, as in 0.4.1 | The member takes it for a changed file. Not attempted |
+| A volume of a silent minority is omitted | Waiting for every worker would stop all jobs while one is down |
+| So is one beyond 1,024 directories | Without the limit, a request can exceed its 16 MiB or its deadline, and then nothing is compared. It needs batches |

@@ -227,14 +227,24 @@ def test_file_added_to_shared_directory_is_no_sign_of_a_volume(deployment, job):
     assert run_with_change_after_listing(worker, peer, job, lambda: path.write_text("PAR1")) == expected
 
 
-def test_stale_copy_below_mount_point_is_not_pinned(deployment, job):
+def start_with_stale_copy(deployment, job):
     volume, mount_point = list_files(job)[0].parent, deployment.directory / "mount"
     shutil.copytree(volume, mount_point)
     shutil.copy(list_files(job)[0], mount_point / "stale.parquet")
     worker = start_with_bind_mount(deployment, volume, mount_point)
     deployment.start_worker()
-    job = replace_input(job, paths=[str(mount_point)])
-    assert worker.request_document("/v1/inventories", {"job": job})["file_count"] == 3
+    return worker, replace_input(job, paths=[str(mount_point)])
+
+
+def test_stale_copy_below_mount_point_is_not_pinned(deployment, job):
+    worker, mounted_job = start_with_stale_copy(deployment, job)
+    assert worker.request_document("/v1/inventories", {"job": mounted_job})["file_count"] == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy counts as a changed file")
+def test_stale_copy_below_mount_point_decides_no_result(deployment, job):
+    worker, mounted_job = start_with_stale_copy(deployment, job)
+    assert worker.run_job(mounted_job, worker_count=2) == worker.run_job(job)
 
 
 def test_job_is_refused_if_a_copy_of_the_input_has_more_files(deployment, job):
@@ -267,3 +277,48 @@ def test_job_counts_directory_on_a_disk_with_an_equal_root_inode(deployment, job
         )
     for worker in workers:
         assert worker.run_job(replace_input(job, paths=[str(directory)])) == worker.run_job(job)
+
+
+def submit_beside_unmounted_peer(deployment, job, name, content):
+    worker, _ = (start_with_volumes(deployment, job, [0, 1, 2]) for _ in range(2))
+    _, directory = start_machine(deployment, [])
+    (directory / name).write_bytes(content)
+    return worker, worker.submit_job(replace_input(job, paths=[MOUNT_PATH]))
+
+
+@pytest.mark.parametrize("name", ["NOT_MOUNTED.txt", "README"])
+def test_text_marker_on_unmounted_peer_is_ignored(deployment, job, name):
+    worker, job_path = submit_beside_unmounted_peer(deployment, job, name, b"Not mounted.\nTo mount, run mount -a.\n")
+    assert worker.wait_for_result(job_path) == worker.run_job(job)
+
+
+def test_job_is_refused_if_only_an_unmounted_peer_has_a_text_table(deployment, job):
+    worker, job_path = submit_beside_unmounted_peer(deployment, job, "rows.txt", b"label,treatment\n1,0\n")
+    status = worker.wait_for_outcome(job_path)
+    assert status["state"] == "refused" and "rows.txt" in status["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stale file cannot be told from a part of the input")
+def test_stale_data_file_on_unmounted_peer_is_ignored(deployment, job):
+    worker, job_path = submit_beside_unmounted_peer(deployment, job, "stale.parquet", list_files(job)[0].read_bytes())
+    assert worker.wait_for_result(job_path) == worker.run_job(job)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the listing waits only for most of the pool")
+def test_inventory_omits_no_volume_of_a_silent_minority(deployment, job):
+    worker, _, holder = (start_with_volumes(deployment, job, each) for each in ([0, 1], [0, 1], [0, 1, 2]))
+    holder.process.kill()
+    holder.process.wait()
+    assert (
+        worker.request_document("/v1/inventories", {"job": replace_input(job, paths=[MOUNT_PATH])})["row_count"] == 6000
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 1,024 directories are compared")
+def test_inventory_omits_no_volume_after_many_empty_directories(deployment, job):
+    worker, _ = (start_with_volumes(deployment, job, each) for each in ([0, 1], [0, 1, 2]))
+    for index in range(1024):
+        get_mount_point(deployment, 0, 0).with_name(f"empty{index}").mkdir()
+    assert (
+        worker.request_document("/v1/inventories", {"job": replace_input(job, paths=[MOUNT_PATH])})["row_count"] == 6000
+    )

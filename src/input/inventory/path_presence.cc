@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
@@ -9,6 +10,7 @@
 #include "input/inventory/path_pattern.h"
 #include "input/io/file_operation.h"
 #include "input/io/file_uri.h"
+#include "input/value_text.h"
 
 namespace exactsplit {
 namespace {
@@ -46,6 +48,20 @@ bool is_path_present(const SelectedPath& path) {
     if (is_permanent(error)) return false;
     throw_unavailable("cannot list input path {}: {}", quote_text(path.first), error.code().message());
   }
+}
+
+bool is_text_marker(const std::string& path) {
+  constexpr uintmax_t kMaxMarkerBytes = 4096;
+  const FileOperationScope scope(path);
+  std::error_code error;
+  if (fs::file_size(path, error) > kMaxMarkerBytes || error) return false;
+  std::ifstream stream(path);
+  size_t delimited_line_count = 0;
+  for (std::string line; std::getline(stream, line);) {
+    if (!is_valid_utf8(line) || line.find('\0') != std::string::npos) return false;
+    if (line.find_first_of(",;|\t\x01") != std::string::npos) ++delimited_line_count;
+  }
+  return stream.eof() && delimited_line_count <= 1;
 }
 
 bool has_files_at_paths(const std::vector<std::string>& paths) {

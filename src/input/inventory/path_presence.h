@@ -44,6 +44,10 @@ bool has_data(const std::filesystem::directory_entry& entry, const PathPattern& 
 // Returns whether `path` is a file, or a directory with data. Throws kUnavailable for an I/O error.
 bool is_path_present(const SelectedPath& path);
 
+// Returns whether `path` is a short text file in which at most one line has a common delimiter, as NOT_MOUNTED.txt.
+// Returns false for an I/O error.
+bool is_text_marker(const std::string& path);
+
 // Returns whether each file-system path of `paths` (input.paths) is present, up to its first wildcard. It is not on a
 // machine that lacks a mount. URIs are ignored. Throws as is_path_present does.
 bool has_files_at_paths(const std::vector<std::string>& paths);

@@ -75,6 +75,7 @@ PeerComparison compare_with_peer(const AbsentPaths& absent_paths, const PathSet&
   std::map<const InputFile*, std::string> peer_versions;
   std::map<std::string, bool> is_shared_by_directory;
   const PathSet equal_inode_paths = response.value("equal_inode_paths", PathSet());
+  const PathSet marker_paths = response.value("marker_paths", PathSet());
   for (const auto& [path, volume] : response.value("present_paths", VolumesByPath())) {
     const bool is_unlisted = absent_paths.is_unlisted_entry(path);
     if (!is_unlisted && !empty_paths.contains(path)) continue;
@@ -101,6 +102,11 @@ PeerComparison compare_with_peer(const AbsentPaths& absent_paths, const PathSet&
       if (!is_same_version(peer_versions[file], file->version)) {
         // The peer lacks this worker's volume, and has files below the mount point.
         if (is_mounted_below(find_volume(path.first), volume)) continue;
+        // A text with the input's extension may be a table with another delimiter.
+        if (is_unlisted && peer_versions[file].empty() && marker_paths.contains(path) &&
+            std::filesystem::path(path.first).extension() != std::filesystem::path(file->uri).extension()) {
+          continue;
+        }
         if (is_unlisted && !peer_versions[file].empty()) {
           comparison.error =
               Error(ErrorKind::kRefused,
@@ -123,8 +129,12 @@ nlohmann::json answer_mount_request(const nlohmann::json& request) {
   for (const auto& [directory, summary] : request.at("directories").get<DirectorySummaries>())
     collect_unlisted_entries(directory, summary, entries);
   entries.paths.insert(entries.equal_inode_paths.begin(), entries.equal_inode_paths.end());
+  PathSet marker_paths = entries.paths;
+  std::erase_if(marker_paths, [](const SelectedPath& path) { return !is_text_marker(path.first); });
   entries.paths.merge(request.at("absent_paths").get<PathSet>());
-  return {{"present_paths", find_present_paths(entries.paths)}, {"equal_inode_paths", entries.equal_inode_paths}};
+  return {{"present_paths", find_present_paths(entries.paths)},
+          {"equal_inode_paths", entries.equal_inode_paths},
+          {"marker_paths", marker_paths}};
 }
 
 std::vector<std::string> list_requested_paths(const nlohmann::json& request) {
