@@ -38,3 +38,9 @@ so `lost_job_with_same_paths_in_copied_store` is expected to fail. Ignoring ever
 **Found by** an independent tester of the operator's tools (`upgrade_drops_pin_with_empty_path`). A job lost its own pin if a path held only
 `_batch=1/`, or on S3 only `_SUCCESS`, because emptiness was judged by the rules of reader version 4. The job's own listing now decides.
 The test is the `skipped` case of `test_resumed_job_of_release_0_2_0_keeps_its_pinned_files`. It costs one listing for each such path.
+
+## A pin that lacks one of the paths
+
+**Found by** an independent tester of these fixes (`planned_job_of_0_2_0_gains_rows`). A planned job lost its own pin, and counted more rows, after
+an older directory was renamed into its empty path. That pin equals one of a lost job with fewer paths, so neither result is safe. The job is now refused, with the path.
+`test_pin_of_release_0_2_0_without_one_of_the_paths_is_refused` and the case `record_copied_first` expected a new listing before.

@@ -130,7 +130,7 @@ def test_cancellation_by_release_0_2_0_ends_only_an_earlier_submission(tmp_path,
 
 
 @pytest.mark.parametrize("is_store_copied", [True, False])
-def test_pin_of_release_0_2_0_without_one_of_the_paths_is_ignored(tmp_path, is_store_copied):
+def test_pin_of_release_0_2_0_without_one_of_the_paths_is_refused(tmp_path, is_store_copied):
     paths = [str(tmp_path / f"{seed}.parquet") for seed in range(2)]
     for seed, path in enumerate(paths):
         pyarrow.parquet.write_table(create_table(seed=seed), path)
@@ -140,7 +140,8 @@ def test_pin_of_release_0_2_0_without_one_of_the_paths_is_ignored(tmp_path, is_s
         submission_time_ms = 1 if is_store_copied else time.time_ns() // 10**6
         write_job_of_release(deployment.store, create_job(input={"paths": paths}), "", submission_time_ms)
         write_object(deployment.store / "jobs" / JOB_ID / "inventory", digest.encode())
-        assert json.loads(deployment.start_worker().wait_for_result(f"/v1/jobs/{JOB_ID}"))["row_count"] == 2400
+        status = deployment.start_worker().wait_for_outcome(f"/v1/jobs/{JOB_ID}")
+        assert status["state"] == "refused" and paths[1] in status["error"]
 
 
 @pytest.mark.parametrize(
@@ -149,7 +150,7 @@ def test_pin_of_release_0_2_0_without_one_of_the_paths_is_ignored(tmp_path, is_s
         pytest.param(0, -60, "data/1.parquet", 2400, id="lost_job_with_same_paths"),
         pytest.param(0, 1, "empty/1.parquet", 1200, id="directory_filled_after_pin"),
         pytest.param(600, 599, "data/1.parquet", 1200, id="pin_copied_first"),
-        pytest.param(600, 601, "empty/1.parquet", 2400, id="record_copied_first"),
+        pytest.param(600, 601, "empty/1.parquet", None, id="record_copied_first"),
         pytest.param(-600, -599, "data/1.parquet", 1200, id="store_clock_is_behind"),
         pytest.param(
             600,
@@ -166,7 +167,7 @@ def test_pin_of_release_0_2_0_without_one_of_the_paths_is_ignored(tmp_path, is_s
 def test_modification_times_attribute_pin_of_release_0_2_0(
     tmp_path, record_delay, pin_delay, new_path, expected_row_count
 ):
-    """The delays are the seconds from the submission time to each object's modification time."""
+    """The delays are the seconds from the submission time to each object's modification time. None is a refusal."""
     submission_time = 1_700_000_000
     for name in ["data", "empty"]:
         (tmp_path / name).mkdir()
@@ -180,5 +181,8 @@ def test_modification_times_attribute_pin_of_release_0_2_0(
         for key, delay in [(f"records/{JOB_ID}", record_delay), (f"jobs/{JOB_ID}/inventory", pin_delay)]:
             os.utime(deployment.store / key, (submission_time + delay,) * 2)
         pyarrow.parquet.write_table(create_table(seed=1), tmp_path / new_path)
-        policy = json.loads(deployment.start_worker().wait_for_result(f"/v1/jobs/{JOB_ID}"))
-        assert policy["row_count"] == expected_row_count
+        worker, job_path = deployment.start_worker(), f"/v1/jobs/{JOB_ID}"
+        if expected_row_count is None:
+            assert "lacks the files of" in worker.wait_for_outcome(job_path)["error"]
+        else:
+            assert json.loads(worker.wait_for_result(job_path))["row_count"] == expected_row_count

@@ -78,19 +78,26 @@ bool was_path_empty(const std::string& path, const JobInput& input, const JobRec
   return true;
 }
 
+// Throws kRefused if `inventory` may be the job's own pin as well as that of a lost job with fewer paths.
 bool is_in_agreement(const Inventory& inventory, JobInput input, const JobRecord& record, PinOrder pin_order) {
   input.is_replay = false;  // A replay's paths are not compared.
+  std::optional<std::string> unpinned_path;
   // Release 0.2.0 accepted empty directories.
   while (const auto path = PathIndex(input.paths, inventory.reader_version).find_path_without_files(inventory.files)) {
-    if (!was_path_empty(*path, input, record, pin_order)) return false;
+    if (!was_path_empty(*path, input, record, pin_order)) unpinned_path = *path;
     std::erase(input.paths, *path);
   }
+  if (input.paths.empty()) return false;
   try {
     check_inventory_agreement(inventory, input);
-    return true;
   } catch (const Error&) {
     return false;
   }
+  if (!unpinned_path) return true;
+  throw_refused(
+      "cannot resume the job of release 0.2.0: its pinned inventory lacks the files of {:?}; submit it again with a "
+      "new request id",
+      *unpinned_path);
 }
 
 }  // namespace
