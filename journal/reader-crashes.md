@@ -41,8 +41,6 @@ file, and the rules for rows apply. Only the process's own fatal signal writes o
 
 **Tests.** Those with `inventory` in their name in `tests/fault/test_reader_crashes.py`.
 
-**Open.** `POST /v1/inventories` has no job to record a crash for (`test_inventory_requests_crash_at_most_three_workers`).
-
 **Cost.** One field in the record, two in an inspection request, and one listing for each inventory attempt but the acceptor's first.
 
 ## Inventory crashes on different files
@@ -56,3 +54,22 @@ file, and the rules for rows apply. Only the process's own fatal signal writes o
 **Test.** `test_inventory_crashes_on_different_files_end_at_most_three_workers`.
 
 **Limit.** Peers that already share an inspection can crash together, as the members that share a file do.
+
+## Crashes during `POST /v1/inventories`
+
+**Found by** the developer of the fix for a job's inventory. Each worker that got the request crashed.
+
+**Cause.** A crash was recorded only for a job.
+
+**Fix.** Requests for the same paths share an id for crash records, which also name the version that the reader had opened. A version counts after two
+independent crashes. Any three other crashes count too, unless one restarted worker may have had them all. The worker that lists the files refuses the request
+while one has such a version, so a rewritten file is read at once.
+
+**Discarded.** Fetching the version after the crash would blame a file that was replaced during the read. The rules of a job's inventory would refuse a
+replacement after one crash.
+
+**Tests.** Those with `inventory_request` in their name, and `CrashHistoryTest`.
+
+**Cost.** One listing for each request. If the workers were at fault, requests for those paths are refused for 10 minutes. Jobs are not.
+
+**Limit.** One worker that is restarted and asked again crashes again. Other paths to the same file, and requests after 10 minutes, start a new count.

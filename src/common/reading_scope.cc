@@ -7,8 +7,15 @@ thread_local const ReadingScope* current_scope = nullptr;
 
 }  // namespace
 
-ReadingScope::ReadingScope(const std::string& job_id, RowRange rows, uint64_t record_checksum, std::string_view uri)
-    : job_id_(job_id), rows_(rows), record_checksum_(record_checksum), uri_(uri), enclosing_(current_scope) {
+ReadingScope::ReadingScope(const std::string& job_id, RowRange rows, uint64_t record_checksum, std::string_view uri,
+                           const CrashingVersions* crashing_versions, std::string_view file_version)
+    : job_id_(job_id),
+      rows_(rows),
+      record_checksum_(record_checksum),
+      uri_(uri),
+      crashing_versions_(crashing_versions),
+      file_version_(file_version),
+      enclosing_(current_scope) {
   current_scope = this;
 }
 
@@ -16,10 +23,12 @@ ReadingScope::~ReadingScope() { current_scope = enclosing_; }
 
 const ReadingScope* ReadingScope::get_current() { return current_scope; }
 
-std::optional<ReadingScope> continue_reading_scope(const ReadingScope* scope, std::string_view uri) {
+std::optional<ReadingScope> continue_reading_scope(const ReadingScope* scope, std::string_view uri,
+                                                   std::string_view file_version) {
   if (scope == nullptr) return std::nullopt;
   return std::make_optional<ReadingScope>(scope->get_job_id(), scope->get_rows(), scope->get_record_checksum(),
-                                          uri.empty() ? scope->get_uri() : uri);
+                                          uri.empty() ? scope->get_uri() : uri, scope->get_crashing_versions(),
+                                          uri.empty() ? scope->get_file_version() : file_version);
 }
 
 }  // namespace exactsplit

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <chrono>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -8,15 +10,23 @@
 
 namespace exactsplit {
 
+// The URIs and versions of the files that have crashed workers during earlier inventory requests.
+using CrashingVersions = std::set<std::pair<std::string, std::string>>;
+
+// Unlike a job, a repeated inventory request has no new id, so its crashes count only for this time.
+inline constexpr std::chrono::minutes kRequestCrashRetention{10};
+
 // Marks the calling thread as reading `rows` of a job, for as long as the scope exists. An inventory has no rows yet,
 // so its scopes name a file.
 class ReadingScope {
  public:
-  // `job_id` and `uri` must outlive the scope.
-  ReadingScope(const std::string& job_id, RowRange rows, uint64_t record_checksum = 0, std::string_view uri = {});
+  // The strings and `crashing_versions` must outlive the scope. Only an inventory request has the latter.
+  ReadingScope(const std::string& job_id, RowRange rows, uint64_t record_checksum = 0, std::string_view uri = {},
+               const CrashingVersions* crashing_versions = nullptr, std::string_view file_version = {});
   // Continues another thread's scope on the calling thread.
   ReadingScope(const ReadingScope& other)
-      : ReadingScope(other.job_id_, other.rows_, other.record_checksum_, other.uri_) {}
+      : ReadingScope(other.job_id_, other.rows_, other.record_checksum_, other.uri_, other.crashing_versions_,
+                     other.file_version_) {}
   ~ReadingScope();
 
   // Returns the calling thread's scope, or null.
@@ -25,17 +35,22 @@ class ReadingScope {
   [[nodiscard]] RowRange get_rows() const { return rows_; }
   [[nodiscard]] uint64_t get_record_checksum() const { return record_checksum_; }
   [[nodiscard]] std::string_view get_uri() const { return uri_; }
+  [[nodiscard]] const CrashingVersions* get_crashing_versions() const { return crashing_versions_; }
+  [[nodiscard]] std::string_view get_file_version() const { return file_version_; }
 
  private:
   const std::string& job_id_;
   RowRange rows_;
   uint64_t record_checksum_;
   std::string_view uri_;
+  const CrashingVersions* crashing_versions_;
+  std::string_view file_version_;
   const ReadingScope* enclosing_;
 };
 
-// Continues `scope`, unless it is null, on the calling thread. A non-empty `uri` replaces its own, and must outlive the
-// result.
-[[nodiscard]] std::optional<ReadingScope> continue_reading_scope(const ReadingScope* scope, std::string_view uri = {});
+// Continues `scope`, unless it is null, on the calling thread. A non-empty `uri` and its `file_version` replace those
+// of `scope`, and must outlive the result.
+[[nodiscard]] std::optional<ReadingScope> continue_reading_scope(const ReadingScope* scope, std::string_view uri = {},
+                                                                 std::string_view file_version = {});
 
 }  // namespace exactsplit

@@ -3,6 +3,7 @@
 import contextlib
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pyarrow.parquet
@@ -242,7 +243,6 @@ def test_signals_during_inventory_do_not_count(tmp_path, file_faults):
         assert deployment.start_worker().wait_for_outcome(job_path)["state"] == "succeeded"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crash is recorded only for a job")
 def test_inventory_requests_crash_at_most_three_workers(tmp_path, file_faults):
     with Deployment(tmp_path) as deployment:
         job = deployment.generate_job()
@@ -252,6 +252,92 @@ def test_inventory_requests_crash_at_most_three_workers(tmp_path, file_faults):
                 with contextlib.suppress(ConnectionError, AssertionError):
                     worker.request_document("/v1/inventories", {"job": job})
         assert count_live_workers(workers) >= WORKER_COUNT - 3
+
+
+def crash_inventory_request(worker, job):
+    with pytest.raises(ConnectionError):
+        worker.request_document("/v1/inventories", {"job": job})
+    wait_for_exit(worker)
+
+
+@pytest.mark.parametrize("repair", ["rewrite", "remove"])
+def test_inventory_request_is_refused_until_crashing_file_changes(tmp_path, file_faults, repair):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job("--files", 4)
+        job["input"].pop("expected_row_count", None)
+        path = next(tmp_path.rglob("*.parquet"))
+        *crashing_workers, worker = (deployment.start_worker(launcher=file_faults.launcher) for _ in range(3))
+        with file_faults.enable_fault("crash_on_read", path):
+            for crashing_worker in crashing_workers:
+                crash_inventory_request(crashing_worker, job)
+            response = worker.send_request("POST", "/v1/inventories", {"job": job})
+        assert response.status == 400
+        assert f'{path}"]: workers crashed' in response.document["error"]
+        worker.run_job(job)
+        if repair == "rewrite":
+            pyarrow.parquet.write_table(pyarrow.parquet.read_table(path), path)
+        else:
+            path.unlink()
+        worker.request_document("/v1/inventories", {"job": job})
+
+
+def test_inventory_request_accepts_file_that_was_replaced_before_its_readers_crashed(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment, ThreadPoolExecutor() as executor:
+        job = deployment.generate_job()
+        path = next(tmp_path.rglob("*.parquet"))
+        faults = [FileFaults(file_faults.library_path, tmp_path / f"faults{index}") for index in range(2)]
+        workers = [deployment.start_worker("--failure-timeout", "60", launcher=fault.launcher) for fault in faults]
+        requests = []
+        with contextlib.ExitStack() as blocked_reads:
+            for fault, worker in zip(faults, workers, strict=True):
+                deployment.enter_context(fault.enable_fault("crash_on_read", path))
+                blocked_reads.enter_context(fault.enable_fault("blocked_read", path))
+                requests.append(executor.submit(crash_inventory_request, worker, job))
+                fault.wait_for_injection("blocked_read")
+            pyarrow.parquet.write_table(pyarrow.parquet.read_table(path), path)
+        for request in requests:
+            request.result()
+        assert deployment.start_worker().request_document("/v1/inventories", {"job": job})["row_count"] == 6000
+
+
+def test_signals_during_inventory_requests_do_not_count(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment, ThreadPoolExecutor() as executor:
+        job = deployment.generate_job()
+        for index, signal_number in enumerate([signal.SIGKILL, signal.SIGABRT] * 2):
+            file_faults.reset_faults()
+            with file_faults.enable_fault("blocked_read", "*.parquet"):
+                worker = deployment.start_worker("--listen", f"127.0.0.{2 + index}:0", launcher=file_faults.launcher)
+                request = executor.submit(crash_inventory_request, worker, job)
+                file_faults.wait_for_injection("blocked_read")
+                worker.process.send_signal(signal_number)
+                request.result()
+        assert deployment.start_worker().request_document("/v1/inventories", {"job": job})["row_count"] == 6000
+
+
+def test_holders_refuse_inventory_request_for_crashing_local_file(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        job = replace_input(deployment.generate_job(), paths=["local://data"], expected_row_count=6000)
+        path = next(tmp_path.rglob("*.parquet"))
+
+        def start_holder():
+            return deployment.start_worker("--data-directory", path.parents[1], launcher=file_faults.launcher)
+
+        acceptor, holders = deployment.start_worker(), [start_holder(), start_holder()]
+        with file_faults.enable_fault("crash_on_read", path):
+            assert acceptor.send_request("POST", "/v1/inventories", {"job": job}).status == 503
+            wait_until(lambda: count_live_workers(holders) == 0)
+            start_holder()
+            response = acceptor.send_request("POST", "/v1/inventories", {"job": job})
+        assert f'{path.name}"]: workers crashed' in response.document["error"]
+
+
+def test_crashes_of_one_restarted_worker_do_not_refuse_inventory_request(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job()
+        with file_faults.enable_fault("crash_on_read", "*.parquet"):
+            for _ in range(3):
+                crash_inventory_request(deployment.start_worker(launcher=file_faults.launcher), job)
+        assert deployment.start_worker().request_document("/v1/inventories", {"job": job})["row_count"] == 6000
 
 
 def test_inventory_crashes_on_different_files_end_at_most_three_workers(tmp_path, file_faults):

@@ -5,6 +5,7 @@
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
+#include "common/reading_scope.h"
 #include "input/csv/csv_header.h"
 #include "input/csv/csv_index.h"
 #include "input/inventory/content_digest.h"
@@ -77,6 +78,7 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
 
 InputFile inspect_version(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
                           const std::filesystem::path& data_directory, TaskRunner& task_runner) {
+  const auto scope = continue_reading_scope(ReadingScope::get_current(), uri, status.version);
   static FileMemo<InputFile> memo;
   std::string options_key = fmt::format(
       "{}{}{},{},{},{},{}", csv_options.delimiter.value_or('\n'), encode_csv_syntax(csv_options.syntax).dump(),

@@ -175,9 +175,28 @@ uint64_t estimate_collected_memory(const std::vector<InputFile>& files) {
 
 // Names the calling thread's job, for which the peer records a crash.
 Bytes encode_request(nlohmann::json request) {
-  if (const ReadingScope* scope = ReadingScope::get_current())
+  if (const ReadingScope* scope = ReadingScope::get_current()) {
     request.update({{"job_id", scope->get_job_id()}, {"record_checksum", scope->get_record_checksum()}});
+    if (const CrashingVersions* versions = scope->get_crashing_versions()) request["crashing_versions"] = *versions;
+  }
   return request.dump();
+}
+
+// Throws kRefused if one of `uris` still has a version that the calling thread's scope names as crashing.
+void check_crashing_versions(const std::vector<std::string>& uris, const std::filesystem::path& data_directory) {
+  const ReadingScope* scope = ReadingScope::get_current();
+  if (scope == nullptr || scope->get_crashing_versions() == nullptr) return;
+  std::vector<std::string> refused_uris;
+  for (const auto& [uri, version] : *scope->get_crashing_versions()) {
+    if (std::ranges::find(uris, uri) != uris.end() &&
+        is_same_version(fetch_file_status(uri, data_directory).version, version))
+      refused_uris.push_back(uri);
+  }
+  if (refused_uris.empty()) return;
+  throw_refused(
+      "cannot read the files {}: workers crashed while reading them in the last {} minutes; rewrite or remove the "
+      "files",
+      refused_uris, kRequestCrashRetention.count());
 }
 
 Bytes encode_response(const nlohmann::json& response) {
@@ -293,6 +312,7 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
                                              FileListMemory& memory) const {
   const Job job = parse_job(job_document);
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {
+    check_crashing_versions(uris, {});
     Inspection inspection{job_document, job.input.csv, uris, statuses};
     return inspect_shared_files(inspection, task_runner);
   };
@@ -549,6 +569,7 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
   IoTaskRunner task_runner;
   const LocalPin pin = request.value("pins_copies", false) ? LocalPin::kCopy : LocalPin::kContent;
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& /*statuses*/) {
+    check_crashing_versions(uris, data_directory_);
     memory.reserve_bytes(
         std::transform_reduce(uris.begin(), uris.end(), uint64_t{0}, std::plus(), estimate_file_memory));
     std::vector<InputFile> files(uris.size());
@@ -606,8 +627,12 @@ nlohmann::json FileInspector::answer_request(const nlohmann::json& request, File
 Bytes FileInspector::serve_inspection(const nlohmann::json& request, const MemoryFactory& create_memory) const {
   FileListMemory memory = create_memory();
   const auto job_id = request.value("job_id", std::string());
+  const auto crashing_versions = request.value("crashing_versions", CrashingVersions());
   std::optional<ReadingScope> scope;
-  if (is_job_id(job_id)) scope.emplace(job_id, RowRange{}, request.value("record_checksum", uint64_t{0}));
+  if (is_job_id(job_id)) {
+    scope.emplace(job_id, RowRange{}, request.value("record_checksum", uint64_t{0}), std::string_view(),
+                  request.contains("crashing_versions") ? &crashing_versions : nullptr);
+  }
   nlohmann::json response;
   try {
     // The sender of a shared batch can inspect it itself.

@@ -1,18 +1,39 @@
 #include <future>
 
 #include "common/io_task_runner.h"
+#include "common/reading_scope.h"
+#include "common/release.h"
 #include "model/json_field.h"
 #include "worker/api/file_inspector.h"
 #include "worker/api/handler.h"
 #include "worker/api/inventory_service.h"
 #include "worker/api/request_memory.h"
+#include "worker/engine/crash_history.h"
+#include "worker/engine/recovery_store.h"
+#include "worker/job_store/job_record.h"
+#include "worker/membership/worker_directory.h"
 
 namespace exactsplit {
 namespace {
 
 constexpr std::chrono::milliseconds kBlockedInputCheckInterval{250};
 
+CrashingVersions load_crashing_versions(ApiContext& context, const std::string& crash_id) {
+  std::vector<wire::CrashRecord> crashes = RecoveryStore(context.services.store, crash_id).load_crashes();
+  std::erase_if(crashes, [](const wire::CrashRecord& crash) {
+    const std::chrono::milliseconds age(get_unix_time_ms() - crash.crash_time_ms());
+    return crash.file_version().empty() || std::chrono::abs(age) > kRequestCrashRetention;
+  });
+  if (crashes.size() < 2) return {};
+  return find_crashing_versions(crashes, context.services.worker_directory.list_workers({}));
+}
+
 HttpResponse build_inventory_response(ApiContext& context, const nlohmann::json& job_document) {
+  // The requests for the same paths share their crash records, as the attempts of one job do.
+  const std::string crash_id =
+      create_job_id(nlohmann::json::array({get_release(), parse_job(job_document).input.paths}).dump());
+  const CrashingVersions crashing_versions = load_crashing_versions(context, crash_id);
+  const ReadingScope scope(crash_id, {}, /*record_checksum=*/0, {}, &crashing_versions);
   IoTaskRunner task_runner(std::max<size_t>(IoTaskRunner::kDefaultThreadCount, context.options.thread_count));
   FileListMemory memory = create_file_list_memory(context);
   std::shared_ptr<const Inventory> inventory;

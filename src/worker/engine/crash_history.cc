@@ -91,6 +91,27 @@ InventoryCrashHistory assess_inventory_crashes(std::vector<wire::CrashRecord> cr
   return history;
 }
 
+CrashingVersions find_crashing_versions(const std::vector<wire::CrashRecord>& crashes,
+                                        const std::vector<WorkerIdentity>& workers) {
+  std::map<CrashingVersions::value_type, std::vector<wire::CrashRecord>> crashes_by_version;
+  for (const wire::CrashRecord& crash : crashes)
+    crashes_by_version[{crash.uri(), crash.file_version()}].push_back(crash);
+  CrashingVersions versions;
+  std::vector<wire::CrashRecord> remaining_crashes;
+  for (const auto& [version, version_crashes] : crashes_by_version) {
+    if (has_independent_crashes(version_crashes, workers)) {
+      versions.insert(version);
+    } else {
+      remaining_crashes.insert(remaining_crashes.end(), version_crashes.begin(), version_crashes.end());
+    }
+  }
+  // Without `workers`, concurrent workers of one machine are independent.
+  if (remaining_crashes.size() >= kMinCrashCount && has_independent_crashes(remaining_crashes, /*workers=*/{})) {
+    for (const wire::CrashRecord& crash : remaining_crashes) versions.emplace(crash.uri(), crash.file_version());
+  }
+  return versions;
+}
+
 RangeSet find_crashing_files(const std::vector<wire::CrashRecord>& crashes, const std::vector<WorkerIdentity>& workers,
                              const std::vector<RowRange>& file_rows) {
   std::map<size_t, std::set<const wire::CrashRecord*>> crashes_by_file_index;

@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "common/reading_scope.h"
 #include "protocol/wire.h"
 
 namespace exactsplit {
@@ -32,6 +33,11 @@ struct InventoryCrashHistory {
 // any of its files, so the rules for one machine and for three crashes also apply across files.
 InventoryCrashHistory assess_inventory_crashes(std::vector<wire::CrashRecord> crashes,
                                                const std::vector<WorkerIdentity>& workers);
+
+// Returns each file version that has two independent crashes, and those of the remaining crashes if there are three.
+// Crashes that may all be of one restarted worker never count, because a client can send its request to another.
+CrashingVersions find_crashing_versions(const std::vector<wire::CrashRecord>& crashes,
+                                        const std::vector<WorkerIdentity>& workers);
 
 // Returns those of `file_rows`, which has the rows of each file, that have crashed three readers, at any rows. Two of
 // them must be independent, as for refused_rows.

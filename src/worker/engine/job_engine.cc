@@ -275,7 +275,8 @@ class JobEngine::Implementation {
     }
     try {
       RecoveryStore(resources.services.store, scope.get_job_id(), scope.get_record_checksum())
-          .store_crash(resources.options.identity, start_time_ms_, scope.get_rows(), scope.get_uri());
+          .store_crash(resources.options.identity, start_time_ms_, scope.get_rows(), scope.get_uri(),
+                       scope.get_file_version());
     } catch (const Error& error) {
       log_error(scope.get_job_id(), "cannot record the crash: {}", error.what());
     }

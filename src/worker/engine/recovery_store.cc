@@ -117,10 +117,11 @@ std::vector<wire::CrashRecord> RecoveryStore::load_crashes() const {
 }
 
 void RecoveryStore::store_crash(const WorkerIdentity& worker, int64_t start_time_ms, RowRange rows,
-                                std::string_view uri) const {
+                                std::string_view uri, std::string_view file_version) const {
   wire::CrashRecord crash;
   if (rows.size() != 0) *crash.add_rows() = encode_range(rows);
   crash.set_uri(std::string(uri));
+  crash.set_file_version(std::string(file_version));
   crash.set_api_address(worker.api_address);
   crash.set_start_time_ms(start_time_ms);
   crash.set_crash_time_ms(get_unix_time_ms());

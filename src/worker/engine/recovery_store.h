@@ -31,7 +31,8 @@ class RecoveryStore {
 
   [[nodiscard]] std::vector<wire::CrashRecord> load_crashes() const;
   // `start_time_ms` is the Unix time at which `worker` started.
-  void store_crash(const WorkerIdentity& worker, int64_t start_time_ms, RowRange rows, std::string_view uri = {}) const;
+  void store_crash(const WorkerIdentity& worker, int64_t start_time_ms, RowRange rows, std::string_view uri = {},
+                   std::string_view file_version = {}) const;
 
  private:
   // Returns null if the plan is skipped.

@@ -71,6 +71,23 @@ TEST(CrashHistoryTest, RefusesInventoryOnlyAfterThreeCrashesOnDifferentFiles) {
   EXPECT_THAT(assess_inventory_crashes(crashes, kTwoMachines).refused_uris, ElementsAre("a", "b", "c"));
 }
 
+TEST(CrashHistoryTest, CountsCrashesOfReplacedFileSeparately) {
+  std::vector crashes{create_crash("a:1", 0), create_crash("b:1", 0), create_crash("c:1", 0)};
+  crashes[0].set_file_version("old");
+  crashes[1].set_file_version("old");
+  crashes[2].set_file_version("new");
+  EXPECT_THAT(find_crashing_versions(crashes, kTwoMachines), ElementsAre(testing::Pair("", "old")));
+}
+
+TEST(CrashHistoryTest, RefusesVersionAfterThreeConcurrentCrashesOnOneOfTwoMachines) {
+  std::vector<wire::CrashRecord> crashes;
+  for (const std::string address : {"a:1", "a:2", "a:3"}) {
+    EXPECT_TRUE(find_crashing_versions(crashes, kTwoMachines).empty());
+    crashes.push_back(create_crash(address, 0));
+  }
+  EXPECT_EQ(find_crashing_versions(crashes, kTwoMachines).size(), 1);
+}
+
 TEST(CrashHistoryTest, ReadsRecordsOfEarlierReleases) {
   wire::CrashRecord crash;
   ASSERT_TRUE(crash.ParseFromString(encode_range_set(kRows).SerializeAsString()));
