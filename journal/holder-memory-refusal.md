@@ -19,10 +19,9 @@ workers that had the paths ran with the named limit.
 
 **Cause.** The larger worker adopted the job, and waited for the stall timeout in case the acceptor was restarting.
 
-**Fix.** It refuses at once if the acceptor itself has answered with a refusal for memory, all leased workers have answered, and it started before the submission.
+**A fix that was undone.** The job was refused at once if all leased workers had answered. An independent tester showed that this also refused
+jobs whose large holder lacked its mount for 5 s, or was restarting (`refused_during_large_holder_outage`). So the wait is needed.
 
-**Test.** `test_job_is_refused_without_waiting_if_all_holders_of_file_list_are_too_small`.
-
-**Cost.** That refusal does not wait for a larger holder that has no lease.
+**Test.** `test_job_waits_for_larger_holder_if_all_holders_of_file_list_are_too_small`.
 
 **Limit.** If the holders can list the files but not hold the job's state, the job still waits, and its status names both causes. The larger worker's mount may return.

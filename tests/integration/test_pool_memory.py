@@ -3,6 +3,7 @@
 import contextlib
 import json
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -96,14 +97,14 @@ def start_worker_without_directory(deployment, directory):
     return deployment.start_worker(launcher=[*UNSHARE, "--mount", "sh", "-ec", script, "sh", directory])
 
 
-def test_job_is_refused_without_waiting_if_all_holders_of_file_list_are_too_small(deployment, file_directories):
+def test_job_waits_for_larger_holder_if_all_holders_of_file_list_are_too_small(deployment, file_directories):
     start_worker_without_directory(deployment, file_directories[0].parent)
-    deployment.memory_limit = "64MiB"
+    large_limit, deployment.memory_limit = deployment.memory_limit, "64MiB"
     holders = [deployment.start_worker() for _ in range(2)]
-    status = holders[0].wait_for_outcome(holders[0].submit_job(create_file_job(file_directories[:4])))
-    assert parse_sufficient_limit(status["error"]) > 64
-    stall_timeout_ms = 60_000
-    assert status["completion_time_ms"] - status["submission_time_ms"] < stall_timeout_ms
+    job_path = holders[0].submit_job(create_file_job(file_directories[:4]))
+    time.sleep(5)
+    deployment.memory_limit = large_limit
+    assert deployment.start_worker().wait_for_outcome(job_path)["state"] == "succeeded"
 
 
 def test_worker_without_path_tries_all_holders_of_large_file_list(deployment, file_directories):

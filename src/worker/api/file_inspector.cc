@@ -279,7 +279,6 @@ Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, 
     return holder != nullptr ? std::optional(*holder) : std::nullopt;
   };
   Error last_refusal = refusal;
-  std::set<Incarnation> small_holders;
   while (const std::optional<WorkerIdentity> holder = find_holder()) {
     log_info({}, "worker={} builds an inventory, because this one lacks a path: {}", holder->api_address,
              refusal.what());
@@ -292,7 +291,6 @@ Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, 
       continue;
     } catch (const PeerMemoryRefusal& error) {
       last_refusal = Error(ErrorKind::kRefused, fmt::format("worker={}: {}", holder->api_address, error.what()));
-      small_holders.insert(holder->incarnation);
       std::erase(peers, *holder);
       continue;
     } catch (const Error& error) {
@@ -305,7 +303,7 @@ Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, 
     memory.reserve_bytes(estimate_encoded_file_list_memory(bytes));
     return decode_inventory(bytes);
   }
-  throw AbsentPathError(last_refusal, has_unreachable_worker, std::move(small_holders));
+  throw AbsentPathError(last_refusal, has_unreachable_worker);
 }
 
 Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,

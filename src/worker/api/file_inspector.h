@@ -21,11 +21,10 @@ class WorkerDirectory;
 
 // The refusal of a job at one of whose paths no reachable worker finds a file.
 struct AbsentPathError : Error {
-  AbsentPathError(const Error& error, bool is_answer_missing, std::set<Incarnation> refusing_holders = {})
-      : Error(error), has_unreachable_worker(is_answer_missing), small_holders(std::move(refusing_holders)) {}
+  AbsentPathError(const Error& error, bool is_answer_missing)
+      : Error(error), has_unreachable_worker(is_answer_missing) {}
 
   bool has_unreachable_worker;
-  std::set<Incarnation> small_holders;  // The workers that have the paths, but too little memory for their files.
 };
 
 // Builds inventories with the help of the pool's other workers. Thread-safe. Methods throw kRefused for invalid input,

@@ -109,7 +109,6 @@ InventoryService::InventoryService(Store& store, JobStore& job_store, ObjectRela
       object_relay_(object_relay),
       file_inspector_(file_inspector),
       cache_bytes_(cache_bytes),
-      start_time_ms_(get_unix_time_ms()),
       inventories_(cache_bytes) {}
 
 void InventoryService::validate_input(const Job& job, FileListMemory& memory) {
@@ -144,17 +143,7 @@ std::shared_ptr<const Inventory> InventoryService::pin_inventory(
     if (pin_order != PinOrder::kBeforeRecord) inventory = load_pinned_inventory(*digest);
     if (inventory && !is_in_agreement(*inventory, job.input, record, pin_order)) inventory.reset();
   }
-  try {
-    if (!inventory) inventory = create_job_inventory(record, task_runner, memory);
-  } catch (const AbsentPathError& error) {
-    // A live acceptor has passed the job on for its memory, so no holder is missing. But a worker that has started
-    // since the submission may be a larger holder that still lacks its mounts.
-    if (!error.has_unreachable_worker && error.small_holders.contains(record.acceptor) &&
-        start_time_ms_ <= record.submission_time_ms) {
-      throw_refused("{}", error.what());
-    }
-    throw;
-  }
+  if (!inventory) inventory = create_job_inventory(record, task_runner, memory);
   if (check_digest) check_digest(inventory->digest);
   // A job that loses its pin and its plans starts again.
   if (store_.put_without_barrier(key, inventory->digest)) return inventory;

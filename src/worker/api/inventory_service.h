@@ -79,7 +79,6 @@ class InventoryService {
   ObjectRelay& object_relay_;
   const FileInspector& file_inspector_;
   const uint64_t cache_bytes_;
-  const int64_t start_time_ms_;
   LruCache<Inventory> inventories_;
   std::mutex activity_mutex_;
   std::map<std::string, std::weak_ptr<const InventoryActivity>> activities_by_job_;
