@@ -101,3 +101,6 @@ A case of `test_clients_write_beside_copy_of_stopped_replica` is expected to fai
 **Open.** A directory that moved to another file system, or that only releases up to 0.4.1 used, equals a copy in everything that a client can read.
 `test_clients_refuse_new_file_beside_third_replica_that_moved_to_another_file_system` is expected to fail. Taking every unrecorded inode for a copy would end the false refusal
 above, but would also leave such a directory unprotected when it holds one of only two replicas. A marker file would be copied with the directory.
+
+An independent tester found that a copy at the root of another file system had the recorded inode number, and so refused an output
+(`copy_refused_for_equal_inode`). The record now includes the device (`test_recorded_inode_names_its_device`).

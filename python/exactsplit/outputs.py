@@ -42,7 +42,7 @@ class PinnedInput:
     job: Mapping[str, Any]
     files: Sequence[Mapping[str, Any]]
     data_directories: Collection[str]  # Those that workers on this machine have recorded.
-    directory_inodes: Collection[int]  # Of all records. A moved directory and a container's volume keep their inode.
+    directory_inodes: Collection[str]  # DEVICE:INODE of all records, which a move and a container's volume keep.
 
     def resolve_for_output(self, output_path: PathArgument) -> tuple[str, ...]:
         """Returns the job's input paths, with local:// paths below each directory that has held a pinned file."""
@@ -58,7 +58,7 @@ class PinnedInput:
         for path in {*Path(output_path).absolute().parents, *target.parents}:
             matches = [(name, file) for name, file in files if _matches_pinned_file(path / name, file)]
             identity = _find_identity(path)
-            is_recorded = identity is not None and identity[1] in self.directory_inodes
+            is_recorded = identity is not None and "{}:{}".format(*identity) in self.directory_inodes
             if any(is_recorded or _parse_inode(file) or not self._has_replicas(name, file) for name, file in matches):
                 directories.append(str(path))
             elif matches and target_identity:

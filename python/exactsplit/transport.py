@@ -78,7 +78,7 @@ class Transport:
             self._addresses.rotate(-1)
         return directories - {""}
 
-    def fetch_recorded_data_directories(self) -> tuple[set[str], set[int]]:
+    def fetch_recorded_data_directories(self) -> tuple[set[str], set[str]]:
         """Returns each existing --data-directory that a worker on this machine has had, and the inodes of all."""
         try:
             records = self.request_json("/v1/data-directories")["data_directories"]
@@ -89,7 +89,7 @@ class Transport:
             for entry in records
             if os.path.isdir(entry["path"]) and _is_host_of_this_machine(entry["host"])
         }
-        return paths, {int(entry["inode"]) for entry in records if "inode" in entry}
+        return paths, {entry["inode"] for entry in records if "inode" in entry}
 
     def _send_request(self, path: str, body: Any, timeout: float) -> bytes:
         headers = {"Authorization": f"Bearer {self._credentials.token}", "Content-Type": "application/json"}

@@ -84,7 +84,7 @@ bool has_replicas(const std::vector<fs::path>& directories, const nlohmann::json
 bool has_recorded_inode(const PinnedInput& input, const fs::path& directory) {
   struct stat status{};
   return ::stat(directory.c_str(), &status) == 0 &&
-         std::ranges::count(input.directory_inodes, std::to_string(status.st_ino)) > 0;
+         std::ranges::count(input.directory_inodes, fmt::format("{}:{}", status.st_dev, status.st_ino)) > 0;
 }
 
 }  // namespace

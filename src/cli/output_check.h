@@ -16,7 +16,7 @@ struct PinnedInput {
   nlohmann::json files;  // Of the inventory.
   // Those that workers on this machine have recorded, and that have the path of one of `files`.
   std::vector<std::filesystem::path> data_directories;
-  // Of all recorded directories, in decimal. A moved directory and a container's volume keep their inode.
+  // Of all recorded directories, as DEVICE:INODE. A moved directory and a container's volume keep their inode.
   std::vector<std::string> directory_inodes;
 };
 

@@ -300,6 +300,14 @@ def test_clients_refuse_new_file_beside_third_replica_that_moved_to_another_file
                 write_policy(tmp_path / "moved/data/new.parquet")
 
 
+def test_recorded_inode_names_its_device(tmp_path):
+    """The roots of different file systems have equal inode numbers."""
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker("--data-directory", tmp_path)
+        (record,) = worker.request_document("/v1/data-directories")["data_directories"]
+        assert record["inode"] == f"{tmp_path.stat().st_dev}:{tmp_path.stat().st_ino}"
+
+
 LACKS_REPLICAS = pytest.mark.xfail(strict=True, raises=exactsplit.RefusedError, reason="a copy equals a moved replica")
 
 
