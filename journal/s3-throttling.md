@@ -41,3 +41,16 @@ The unthrottled job's time is in [the read pipeline's entry](read-pipeline.md#ro
 
 - A small Parquet file cost 8 requests here, one or two for each phase. Caching it whole would save most, but only on the worker that
   inspected it. Not built.
+
+## A throttled store request outlasted the client's timeout
+
+**Found by** CI: `test_throttled_job_repeats_no_read_and_keeps_its_store` failed once with a timeout of a status request.
+
+**Cause.** The input's paced reads use the server's whole rate, so the store's requests are often rejected, and their backoff grew to 1 s.
+One request took up to 3.05 s in 18 concurrent runs. The status timeout itself did not recur, so this cause is inferred.
+
+**Fix.** The first 30 retries of a throttled store request wait at most 40 ms. The longest request then took 0.73 s in 10 concurrent runs.
+
+**Test.** The same one, which fails only rarely without the fix.
+
+**Cost.** The store sent about 720 instead of 430 requests in that job.

@@ -33,6 +33,9 @@ using Aws::S3::S3Error;
 
 constexpr std::chrono::milliseconds kInitialBackoff{20};
 constexpr std::chrono::milliseconds kMaxBackoff{1000};
+// Paced requests use all of a server's rate, so a longer backoff would not make an unpaced retry likelier to succeed.
+constexpr std::chrono::milliseconds kFastRetryBackoff{40};
+constexpr int kMaxFastRetryCount = 30;
 // A further attempt may have refreshed credentials, or a clock that the SDK has corrected from the response.
 constexpr int kMaxDenialCount = 3;
 // If a server denies requests at random, a denial is followed by a success with a probability of at most 1/4.
@@ -200,6 +203,7 @@ class S3Client::Implementation {
     auto deadline = std::chrono::steady_clock::now() + options_.timeout;
     int denial_count = 0;
     int slow_attempt_count = 0;
+    int fast_retry_count = 0;
     for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
       const Aws::S3::S3Client& client = get_sdk_client(bucket);
       credentials_->refresh_credentials();
@@ -218,6 +222,8 @@ class S3Client::Implementation {
         pacer.record_throttling();
         throttling_end_time_ = std::chrono::steady_clock::now() + kThrottlingDuration;
         deadline = std::max(deadline, pacer.get_last_success_time() + options_.timeout);
+      } else if (is_throttling(error) && ++fast_retry_count <= kMaxFastRetryCount) {
+        backoff = std::min(backoff, kFastRetryBackoff);
       }
       const bool has_moved = &get_sdk_client(bucket, find_bucket_region(error)) != &client;
       const bool may_retry = has_moved || (is_denial(error) ? ++denial_count < max_denial_count : is_transient(error));
