@@ -33,3 +33,17 @@ Three runs then lost no worker, with peaks of 214 to 240 MiB. In each, 30 jobs s
 
 **Cost.** A worker near its limit recomputes more. The runs took 37, 78 and 135 s on a loaded machine, and the one without a loss before took 68 s.
 Eviction follows a measurement, so it is no reservation.
+
+## The entry limit caused repeated reads at 64 MiB
+
+**Found by** a tester of that fix. A gzip CSV job took 43 to 51 s instead of 3 s, and repeated jobs read unchanged input again.
+
+**Cause.** Resident memory stays above the target at 64 MiB, so entries kept only an eighth of a small cache. That also evicted and rejected
+high-priority objects, such as a CSV header, whose recreation decompresses the whole file.
+
+**Fix.** The entry limit is at least 16 MiB, and exempts the high-priority entries of running jobs. The gzip job takes 4.9 s, and repeated jobs read nothing.
+One run of the mixed load lost no worker, with peaks of 233 to 241 MiB.
+
+**Test.** `CacheTest.EntryLimitDoesNotAffectSmallCache` and `CacheTest.EntryLimitNeitherEvictsNorRejectsObjectsOfRunningJob`.
+
+**Cost.** Less memory can be freed near the limit. The gzip job peaks at 63 of 64 MiB.

@@ -9,6 +9,9 @@
 namespace exactsplit {
 namespace {
 
+// A lower entry limit would free little memory, and make jobs read their input repeatedly.
+constexpr uint64_t kMinEntryLimitBytes = uint64_t{16} << 20;
+
 // Holds a value, and adds its size to a counter while it exists.
 class Charge {
  public:
@@ -146,10 +149,12 @@ void EntryTable::erase_entries_with_prefix(const std::string& prefix) {
 void EntryTable::lower_entry_limit(uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
   const uint64_t entry_bytes = entry_bytes_;
-  max_entry_bytes_ = std::max(entry_bytes - std::min(entry_bytes, size_bytes), capacity_bytes_ / 8);
+  max_entry_bytes_ =
+      std::max({entry_bytes - std::min(entry_bytes, size_bytes), capacity_bytes_ / 8, kMinEntryLimitBytes});
   VictimSelection selection(entry_bytes - std::min(entry_bytes, max_entry_bytes_));
   for (const Owner& owner : finished_owners_) selection.select_entries(owner, owner.size_bytes);
-  for (const Owner* owner : sort_running_owners()) selection.select_entries(*owner, owner->size_bytes);
+  for (const Owner* owner : sort_running_owners())
+    selection.select_entries(owner->low_priority_entries, owner->size_bytes);
   for (const Entry* victim : selection.get_victims()) {
     remove_entry(entries_by_key_.find(victim->key));
     ++eviction_count_;
@@ -171,8 +176,9 @@ std::vector<const EntryTable::Owner*> EntryTable::sort_running_owners() const {
 std::optional<std::vector<const EntryTable::Entry*>> EntryTable::select_victims(const SpaceRequest& request,
                                                                                 bool is_entry) const {
   uint64_t capacity_bytes = capacity_bytes_;
-  if (is_entry && max_entry_bytes_ < capacity_bytes)
-    capacity_bytes = std::min(capacity_bytes, max_entry_bytes_ + reserved_bytes_);
+  const uint64_t reserved_bytes = std::min(reserved_bytes_.load(), capacity_bytes);
+  const bool is_limited = is_entry && max_entry_bytes_ < capacity_bytes - reserved_bytes;
+  if (is_limited) capacity_bytes = max_entry_bytes_ + reserved_bytes;
   if (request.size_bytes > capacity_bytes) return std::nullopt;
   VictimSelection selection(std::max(get_used_bytes() + request.size_bytes, capacity_bytes) - capacity_bytes);
   if (selection.is_complete()) return selection.get_victims();
@@ -182,7 +188,12 @@ std::optional<std::vector<const EntryTable::Entry*>> EntryTable::select_victims(
   const std::vector<const Owner*> owners = sort_running_owners();
   const uint64_t requester_bytes = owners_by_job_number_.at(request.job_number)->size_bytes + request.size_bytes;
   for (const Owner* owner : owners) {
-    if (owner->size_bytes > requester_bytes) selection.select_entries(*owner, owner->size_bytes - requester_bytes);
+    const uint64_t excess_bytes = owner->size_bytes - std::min(owner->size_bytes, requester_bytes);
+    if (is_limited) {
+      selection.select_entries(owner->low_priority_entries, excess_bytes);
+    } else {
+      selection.select_entries(*owner, excess_bytes);
+    }
   }
 
   if (request.priority == EntryPriority::kHigh) {
@@ -208,7 +219,10 @@ void EntryTable::select_from_finished_jobs(VictimSelection& selection, uint64_t 
 }
 
 bool EntryTable::make_room(const SpaceRequest& request, bool is_entry) {
-  const auto victims = select_victims(request, is_entry);
+  auto victims = select_victims(request, is_entry);
+  // High-priority entries may exceed the entry limit, because recreating one can decompress a whole file.
+  if (!victims && is_entry && request.priority == EntryPriority::kHigh)
+    victims = select_victims(request, /*is_entry=*/false);
   if (!victims) return false;
   for (const Entry* victim : *victims) {
     if (victim->spillable_value && victim->owner == owners_by_job_number_.at(request.job_number)) {

@@ -60,7 +60,7 @@ class EntryTable {
   void erase_entry(const std::string& key);
   void erase_entries_with_prefix(const std::string& prefix);
 
-  // See Cache::lower_entry_limit.
+  // See Cache::lower_entry_limit. The limit is at least 16 MiB, and exempts high-priority entries of running jobs.
   void lower_entry_limit(uint64_t size_bytes);
   void raise_entry_limit(uint64_t size_bytes);
 

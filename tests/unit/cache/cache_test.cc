@@ -35,18 +35,44 @@ TEST_F(CacheTest, KeepsStableThirdWhenJobCyclesOverThreeTimesTheCapacity) {
 }
 
 TEST_F(CacheTest, EntryLimitEvictsEntriesButDoesNotLimitReservations) {
+  Cache cache({.memory_bytes = 800 * kSlotBytes});
+  JobCache job(cache);
+  scan_buffers(job, "a", 800);
+  const uint64_t bytes_per_entry = cache.get_statistics().memory_bytes / 800;
+  cache.lower_entry_limit(320 * kSlotBytes);
+  scan_buffers(job, "a", 800);
+  EXPECT_LT(scan_buffers(job, "a", 800), 800);
+  cache.lower_entry_limit(UINT64_MAX);
+  scan_buffers(job, "a", 800);
+  EXPECT_EQ(scan_buffers(job, "a", 800), 100 * kSlotBytes / bytes_per_entry);
+  EXPECT_TRUE(job.try_reserve(799 * kSlotBytes));
+  cache.raise_entry_limit(UINT64_MAX);
+  scan_buffers(job, "a", 800);
+  EXPECT_EQ(scan_buffers(job, "a", 800), 800);
+}
+
+TEST_F(CacheTest, EntryLimitDoesNotAffectSmallCache) {
   JobCache job(cache_);
-  scan_buffers(job, "a", 20);
-  cache_.lower_entry_limit(8 * kSlotBytes);
-  scan_buffers(job, "a", 20);
-  EXPECT_LT(scan_buffers(job, "a", 20), 20);
+  scan_buffers(job, "a", 10);
   cache_.lower_entry_limit(UINT64_MAX);
-  scan_buffers(job, "a", 20);
-  EXPECT_EQ(scan_buffers(job, "a", 20), 2);
-  EXPECT_TRUE(job.try_reserve(19 * kSlotBytes));
-  cache_.raise_entry_limit(UINT64_MAX);
-  scan_buffers(job, "a", 20);
+  EXPECT_EQ(scan_buffers(job, "a", 20), 10);
   EXPECT_EQ(scan_buffers(job, "a", 20), 20);
+}
+
+TEST_F(CacheTest, EntryLimitNeitherEvictsNorRejectsObjectsOfRunningJob) {
+  Cache cache({.memory_bytes = 800 * kSlotBytes});
+  {
+    JobCache job(cache);
+    create_object(job, {"before"}, 1, 200 * kSlotBytes);
+    cache.lower_entry_limit(UINT64_MAX);
+    create_object(job, {"after"}, 2, 200 * kSlotBytes);
+    JobCache other_job(cache);
+    scan_buffers(other_job, "a", 1);
+    create_object(other_job, {"other"}, 3, kSlotBytes);
+    for (const char* name : {"before", "after", "other"}) EXPECT_TRUE(job.contains_entry({name})) << name;
+  }
+  cache.lower_entry_limit(UINT64_MAX);
+  EXPECT_LE(cache.get_statistics().memory_bytes, 100 * kSlotBytes);
 }
 
 TEST_F(CacheTest, EvictsLeastRecentlyUsedFinishedJobFirst) {
