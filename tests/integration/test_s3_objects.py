@@ -304,3 +304,14 @@ def test_job_waits_for_missing_bucket(proxy, worker):
     wait_until(lambda: "HTTP status 404" in worker.log_path.read_text())
     proxy.serve_request = FaultHandler.forward_request
     assert json.loads(worker.wait_for_result(job_path))["row_count"] == 1200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S3 reads use memory outside the budget")
+def test_csv_job_stays_within_smallest_memory_limit(proxy, deployment):
+    job = deployment.generate_job("--format", "csv", "--files", 2, row_count=600_000, feature_count=20)
+    for path in (deployment.directory / "loans600000/data").iterdir():
+        proxy.put_object(f"table/input/{path.name}", path.read_bytes())
+    job = replace_input(job, paths=JOB["input"]["paths"]) | {"tree": {"max_depth": 4}, "max_bins": 256}
+    deployment.thread_count = 4
+    with deployment.start_checked_worker(64, "--disk-limit", "700MiB") as worker:
+        worker.run_job(job)
