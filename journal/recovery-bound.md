@@ -24,6 +24,7 @@ worker had one thread, 128 MiB and a failure timeout of 1 s, which gives a bound
 
 Of 107 jobs, with 1 to 200 members, 98 succeeded and the load cancelled 9. The checker found no violation. An earlier run passed too, with at
 most 1.7 s. The jobs take under a second, so most faults hit their planning or first steps.
+A run of e187a65, at a load average of over 100, passed with 54 jobs and at most 29.4 s.
 
 ## Waits
 

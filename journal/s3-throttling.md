@@ -51,6 +51,6 @@ One request took up to 3.05 s in 18 concurrent runs. The status timeout itself d
 
 **Fix.** The first 30 retries of a throttled store request wait at most 40 ms. The longest request then took 0.73 s in 10 concurrent runs.
 
-**Test.** The same one, which fails only rarely without the fix.
+**Test.** The same one, which fails only rarely without the fix, and `RetriesThrottledStoreRequestWithShortBackoff`.
 
 **Cost.** The store sent about 720 instead of 430 requests in that job.

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -138,8 +139,10 @@ def test_job_on_deleted_file_is_suspended_after_20_failure_timeouts(tmp_path, ot
         digest = worker.request_document("/v1/inventories", {"job": job})["digest"]
         other_worker = deployment.start_worker("--failure-timeout", "0.5s", program=other_program)
         max(Path(job["input"]["paths"][0]).glob("*.parquet")).unlink()
+        start_time = time.monotonic()
         job_path = worker.submit_job(replace_input(job, inventory=digest), worker_count=1)
         epoch = worker.request_document(job_path + "?wait_ms=5000")["progress"]["epoch"]
         # Another release does not look for the file, so the loss of its lease restarts the confirmation.
         other_worker.process.terminate()
         assert worker.request_document(job_path + "?wait_ms=8500")["progress"]["epoch"] > epoch > 0
+        assert time.monotonic() - start_time < 16

@@ -101,6 +101,14 @@ TEST_F(S3FaultTest, RetriesConflictAndServerError) {
   EXPECT_EQ(take_requests().size(), 3);
 }
 
+// An exponential backoff would need at least 12 s.
+TEST_F(S3FaultTest, RetriesThrottledStoreRequestWithShortBackoff) {
+  std::deque<ScriptedResponse> script(30);
+  script.push_back({200, "value"});
+  start_server(std::move(script), std::chrono::seconds(11));
+  EXPECT_EQ(client_->get_object({"bucket", "key"}), "value");
+}
+
 TEST_F(S3FaultTest, RetriesNotFoundWithoutErrorCode) {
   start_server({kGatewayNotFound,
                 {404, "<html><body>Not Found</body></html>"},
