@@ -43,7 +43,8 @@ const ScriptedResponse kGatewayNotFound{404, "404 page not found\n"};
 // Runs the client against a server that returns scripted responses, and then 503.
 class S3FaultTest : public testing::Test {
  protected:
-  void start_server(std::deque<ScriptedResponse> script, std::chrono::milliseconds timeout = std::chrono::seconds(30)) {
+  void start_server(std::deque<ScriptedResponse> script, std::chrono::milliseconds timeout = std::chrono::seconds(30),
+                    bool is_paced = true) {
     set_s3_test_variables();
     script_ = std::move(script);
     const auto handler = [this](const httplib::Request& request, httplib::Response& response) {
@@ -53,7 +54,7 @@ class S3FaultTest : public testing::Test {
     const int port = server_.bind_to_any_port("127.0.0.1");
     thread_ = std::jthread([this] { server_.listen_after_bind(); });
     server_.wait_until_ready();
-    client_.emplace(S3Options{fmt::format("http://127.0.0.1:{}", port), timeout});
+    client_.emplace(S3Options{fmt::format("http://127.0.0.1:{}", port), timeout, is_paced});
     store_ = open_s3_store(*client_, {"bucket", "root"});
   }
 
@@ -105,7 +106,7 @@ TEST_F(S3FaultTest, RetriesConflictAndServerError) {
 TEST_F(S3FaultTest, RetriesThrottledStoreRequestWithShortBackoff) {
   std::deque<ScriptedResponse> script(30);
   script.push_back({200, "value"});
-  start_server(std::move(script), std::chrono::seconds(11));
+  start_server(std::move(script), std::chrono::seconds(11), /*is_paced=*/false);
   EXPECT_EQ(client_->get_object({"bucket", "key"}), "value");
 }
 
