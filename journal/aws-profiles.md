@@ -26,3 +26,6 @@ Keys after a line with brackets were lost in the same way. `AwsProfileFile` is n
 An independent tester found that the SDK's general `endpoint_url` then hid a `services` setting after such a line, so a job read another server
 (`aws_services_endpoint_after_brackets`). `AwsProfileFile` now alone decides the endpoint, and the SDK client's own lookup is disabled.
 Test: `test_services_section_after_line_with_brackets_overrides_general_endpoint`.
+
+An independent tester found that this parser ignored an `endpoint_url` under the profile's own `s3 =`, which the SDK had read (`aws_nested_endpoint_ignored`).
+It applies again (`test_uses_endpoint_of_profile`).

@@ -77,7 +77,8 @@ std::string AwsProfileFile::get_value(const std::string& name) const {
 }
 
 std::string AwsProfileFile::get_s3_endpoint() const {
-  const std::string url = get_section_value("services " + get_value("services"), "s3.endpoint_url");
+  std::string url = get_section_value("services " + get_value("services"), "s3.endpoint_url");
+  if (url.empty()) url = get_value("s3.endpoint_url");
   return url.empty() ? get_value("endpoint_url") : url;
 }
 

@@ -137,6 +137,7 @@ def log_profile_requests(tmp_path, config_text):
     ("setting", "expected_path"),
     [
         ("endpoint_url = http://localhost:9000", f"/{BUCKET}/store/"),
+        ("s3 =\n  endpoint_url = http://localhost:9000", f"/{BUCKET}/store/"),
         ("services = a\n[services a]\ns3 =\n  endpoint_url = http://localhost:9000", f"/{BUCKET}/store/"),
         ("endpoint_url = http://localhost:9000\ns3 =\n  addressing_style = virtual", "/store/"),
     ],
