@@ -102,3 +102,6 @@ These remain, each with a test that is expected to fail:
 | A member's stale copy of a pinned file refuses the job, as in 0.4.1 | The member takes it for a changed file. Not attempted |
 | A volume of a silent minority is omitted | Waiting for every worker would stop all jobs while one is down |
 | So is one beyond 1,024 directories | Without the limit, a request can exceed its 16 MiB or its deadline, and then nothing is compared. It needs batches |
+
+An independent tester found that a small table with CR line ends passed for a text marker (`text_marker_misclassified`). It no longer does
+(`-k has_a_text_table`). A note with two delimited lines, or with the input's extension, still counts as a stale data file.

@@ -292,8 +292,9 @@ def test_text_marker_on_unmounted_peer_is_ignored(deployment, job, name):
     assert worker.wait_for_result(job_path) == worker.run_job(job)
 
 
-def test_job_is_refused_if_only_an_unmounted_peer_has_a_text_table(deployment, job):
-    worker, job_path = submit_beside_unmounted_peer(deployment, job, "rows.txt", b"label,treatment\n1,0\n")
+@pytest.mark.parametrize("content", [b"label,treatment\n1,0\n", b"label,treatment\r1,0\r"])
+def test_job_is_refused_if_only_an_unmounted_peer_has_a_text_table(deployment, job, content):
+    worker, job_path = submit_beside_unmounted_peer(deployment, job, "rows.txt", content)
     status = worker.wait_for_outcome(job_path)
     assert status["state"] == "refused" and "rows.txt" in status["error"]
 

@@ -59,6 +59,7 @@ bool is_text_marker(const std::string& path) {
   size_t delimited_line_count = 0;
   for (std::string line; std::getline(stream, line);) {
     if (!is_valid_utf8(line) || line.find('\0') != std::string::npos) return false;
+    if (const size_t offset = line.find('\r'); offset != std::string::npos && offset + 1 < line.size()) return false;
     if (line.find_first_of(",;|\t\x01") != std::string::npos) ++delimited_line_count;
   }
   return stream.eof() && delimited_line_count <= 1;
