@@ -14,6 +14,7 @@ Columns that the job names get this check too. The keys of training's check are 
 Hashed dates were compared day by day, and ISO dates only in 16 ranges, which missed an allocation that alternates between days.
 Dates now get both comparisons in every notation. For a date that may record the treatment, such as `offer_date`, only days with the control,
 another treatment and both labels count. A first version skipped their days, which an independent tester found (`text_date_weekend_allocation_certified`).
+Another tester showed the cost: randomized rows are refused if the treated rows' weekend contacts move to Monday. That is open (`-k move_to_monday`).
 
 The last number of a named identifier is now checked whatever its length, as in `C104233-07` (`short_last_number_unchecked`).
 That tester showed that randomized rows are now refused if the number counts an outcome, such as loans. The rows do not tell that from a batch,

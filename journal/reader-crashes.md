@@ -73,3 +73,6 @@ replacement after one crash.
 **Cost.** One listing for each request. If the workers were at fault, requests for those paths are refused for 10 minutes. Jobs are not.
 
 **Limit.** One worker that is restarted and asked again crashes again. Other paths to the same file, and requests after 10 minutes, start a new count.
+
+**Open.** An independent tester found that each copy of a `local://` file has its own version, so an inventory request is refused after four crashes
+instead of two (`replicated_local_file_crashes_again`). No fix was tried.

@@ -1,6 +1,7 @@
 """Rows that crash their readers end few workers, although members share their tasks."""
 
 import contextlib
+import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -314,16 +315,21 @@ def test_signals_during_inventory_requests_do_not_count(tmp_path, file_faults):
         assert deployment.start_worker().request_document("/v1/inventories", {"job": job})["row_count"] == 6000
 
 
-def test_holders_refuse_inventory_request_for_crashing_local_file(tmp_path, file_faults):
+HAS_TWO_VERSIONS = pytest.mark.xfail(strict=True, reason="crashes are counted for each copy's version")
+
+
+@pytest.mark.parametrize("has_copy", [False, pytest.param(True, marks=HAS_TWO_VERSIONS)])
+def test_holders_refuse_inventory_request_for_crashing_local_file(tmp_path, file_faults, has_copy):
     with Deployment(tmp_path) as deployment:
         job = replace_input(deployment.generate_job(), paths=["local://data"], expected_row_count=6000)
         path = next(tmp_path.rglob("*.parquet"))
+        second_directory = shutil.copytree(path.parents[1], tmp_path / "copy") if has_copy else path.parents[1]
 
-        def start_holder():
-            return deployment.start_worker("--data-directory", path.parents[1], launcher=file_faults.launcher)
+        def start_holder(directory=path.parents[1]):
+            return deployment.start_worker("--data-directory", directory, launcher=file_faults.launcher)
 
-        acceptor, holders = deployment.start_worker(), [start_holder(), start_holder()]
-        with file_faults.enable_fault("crash_on_read", path):
+        acceptor, holders = deployment.start_worker(), [start_holder(), start_holder(second_directory)]
+        with file_faults.enable_fault("crash_on_read", f"*/{path.name}"):
             assert acceptor.send_request("POST", "/v1/inventories", {"job": job}).status == 503
             wait_until(lambda: count_live_workers(holders) == 0)
             start_holder()

@@ -508,6 +508,13 @@ def test_refuses_allocation_that_alternates_between_days(evaluate_rows, time_for
     evaluate_rows(create_rows(uplift=0.2).assign(**column))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Mondays may have another allocation")
+def test_accepts_weekend_contacts_that_move_to_monday(evaluate_rows):
+    rows = create_rows(uplift=0.4)
+    dates = np.datetime64("2026-01-05") + ROW_INDICES % 28
+    evaluate_rows(rows.assign(contact_date=np.where(rows.offer, np.busday_offset(dates, 0, roll="forward"), dates)))
+
+
 def test_accepts_contacts_on_weekdays_only(evaluate_rows):
     rows, times = create_rows(uplift=0.2), create_times(70)
     weekdays = np.random.default_rng(1).choice(times[times.dt.dayofweek < 5], ROW_COUNT)
