@@ -23,7 +23,8 @@ Such a name may now instead be in its own column, if that has at most one value.
 which a repeated header never does. Test: `-k cumulative`.
 
 A fourth found them refused if the label `yes` needs the last checkbox, or a checkbox has two unchecked values (`cumulative_checkboxes_still_refused`).
-A text is now also a value if 16 of the first 64 distinct records that could be headers share it. A repeated header counts once. Test: `-k many_distinct`.
+That is open (`-k many_distinct`). A fix took a text for a value if 16 distinct header-like records shared it. It was undone, because another tester
+showed that `apply` then counted 16 varying headers as rows (`varying_second_headers_are_rows`).
 
 **Limit.** A header that shares at most half of its names with the first equals a row of text.
 

@@ -52,13 +52,6 @@ bool holds_rows(const CsvTokenizer& tokenizer, size_t field_index, const CsvDial
   return field_count > 1 && (dialect.delimiter == '\t' || line_count >= kMinTextLineCount);
 }
 
-std::vector<uint64_t> compute_field_checksums(const CsvTokenizer& tokenizer) {
-  std::vector<uint64_t> checksums(tokenizer.get_field_count());
-  for (size_t index = 0; index < checksums.size(); ++index)
-    checksums[index] = compute_checksum(tokenizer.get_field_text(index));
-  return checksums;
-}
-
 }  // namespace
 
 HeaderMatcher::HeaderMatcher(std::span<const std::string> names, const CsvContent& content, const CsvLayout& layout)
@@ -78,34 +71,20 @@ HeaderMatcher::HeaderMatcher(std::span<const std::string> names, const CsvConten
 
 const std::vector<HeaderMatcher::ColumnSample>& HeaderMatcher::load_column_samples() const {
   constexpr size_t kMaxValueCount = 32;
-  // A candidate is a record that resembles a header, with each name in its own column. A repeated header is one
-  // candidate, so a text that kMinCandidateCount of them share is a value.
-  constexpr int kMinCandidateCount = 16;
-  constexpr size_t kMaxCandidateCount = 64;
   const std::lock_guard lock(mutex_);
   if (column_samples_) return *column_samples_;
   std::vector<ColumnSample> samples(column_names_.size());
-  std::set<std::vector<uint64_t>> candidates;  // The checksums of their fields.
   const Bytes rows = content_.read_bytes(data_offset_, kMaxCsvRecordBytes);
   CsvTokenizer tokenizer(rows, dialect_, data_offset_ + rows.size() == content_.get_size());
   for (CsvToken token = tokenizer.read_token(); token != CsvToken::kEnd; token = tokenizer.read_token()) {
     if (token != CsvToken::kRecord || tokenizer.get_field_count() != samples.size()) continue;
-    const std::map<std::string, size_t> matches = match_names(tokenizer);
-    const bool is_row = matches.size() < min_match_count_;
-    const bool is_new_candidate =
-        !is_row && candidates.size() < kMaxCandidateCount &&
-        std::ranges::all_of(
-            matches, [&](const auto& match) { return column_names_[match.second] == match.first; }) &&
-        candidates.insert(compute_field_checksums(tokenizer)).second;
+    const bool is_row = match_names(tokenizer).size() < min_match_count_;
     for (size_t index = 0; index < samples.size(); ++index) {
       const std::string text = tokenizer.get_field_text(index);
       if (text.empty() || std::ranges::count(kNullTokens, text) != 0) continue;
       ColumnSample& sample = samples[index];
       sample.has_only_names = sample.has_only_names && is_name(text);
-      const auto has_text = [&](const auto& checksums) { return checksums[index] == compute_checksum(text); };
-      const bool is_value =
-          is_row || (is_new_candidate && std::ranges::count_if(candidates, has_text) >= kMinCandidateCount);
-      if (is_value && sample.value_checksums.size() < kMaxValueCount && !sample.has_value(text))
+      if (is_row && sample.value_checksums.size() < kMaxValueCount && !sample.has_value(text))
         sample.value_checksums.push_back(compute_checksum(text));
     }
   }

@@ -30,8 +30,7 @@ class HeaderMatcher {
   // The non-null cells of a column's first rows.
   struct ColumnSample {
     bool has_only_names = true;
-    // Of the first distinct texts in records that cannot be headers, or in many distinct records that could be.
-    std::vector<uint64_t> value_checksums;
+    std::vector<uint64_t> value_checksums;  // Of the first distinct texts in records that cannot be headers.
 
     [[nodiscard]] bool has_value(const std::string& text) const;
   };
