@@ -145,7 +145,7 @@ def format_cumulative_table():
 def test_refuses_many_distinct_second_headers(cluster, tmp_path):
     text = ""
     for week in range(20):
-        text += f"{'key' if week else 'id'},email,sms,phone,post,accepted,week_{week}\n"
+        text += f"{'key' if week else 'id'},email,sms,phone,post,{'y' if week else 'accepted'},week_{week}\n"
         text += "".join(f"L{week}x{index},No,No,No,No,{'yes' if index % 2 else 'no'},{index}\n" for index in range(20))
     assert "is a second header" in cluster.read_refusal(write_checkbox_job(tmp_path, text))
 
