@@ -57,5 +57,4 @@ only an equal inventory decides, and anything else gets 503. Comparing the time 
 **Test.** `test_resumed_job_does_not_pin_other_input_than_that_of_its_completed_output`.
 
 **Cost.** Only for `apply` jobs that release 0.4.1 or earlier accepted and that have no pin. If the input has really changed, the job waits until the output is moved, and is no longer refused.
-A worker that cannot read the output skips the comparison. Waiting instead kept the job from healthy workers, as an independent tester found
-(`old_apply_stays_on_worker_without_output`). The test is `test_worker_without_output_pins_resumed_job`.
+It also waits while the worker that pins it cannot look for `_SUCCESS`.

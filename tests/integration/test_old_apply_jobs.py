@@ -171,11 +171,3 @@ def test_resumed_job_does_not_pin_other_input_than_that_of_its_completed_output(
     worker.stop_process()
     job.delete_output()
     assert json.loads(job.deployment.start_worker().wait_for_result(job.job_path))["row_count"] == 100
-
-
-def test_worker_without_output_pins_resumed_job(job):
-    """Only a pinned job has a plan, which can move it to a worker with the output."""
-    job.pin_path.unlink()
-    job.proxy.serve_request = lambda handler: handler.deny_request()
-    job.resume_job()
-    wait_until(lambda: any(job.deployment.store.glob("jobs/**/inventory")), timeout=60)

@@ -46,7 +46,7 @@ void OutputCommit::check_undecided() const {
 }
 
 void OutputCommit::check_decidable(const Volume& volume) const {
-  if (!load_document()) std::ignore = recover_commit(volume, /*requires_output=*/false);
+  if (!load_document()) std::ignore = recover_commit(volume, /*requires_output=*/true);
 }
 
 uint64_t OutputCommit::claim_output(const OutputDirectory& output) const {

@@ -38,7 +38,7 @@ class OutputCommit {
   // Throws kRefused if the job has a decision, from which abort_output then gives the outcome.
   void check_undecided() const;
 
-  // Throws kUnavailable if the job has no decision, and `volume` has a _SUCCESS that may be the job's.
+  // Throws kUnavailable if the job has no decision, and it is not known yet whether `volume` has the job's _SUCCESS.
   void check_decidable(const Volume& volume) const;
 
   // Returns output.claim_directory(). Replaces the unused claim of an aborted job, whose delayed write of _JOB may
