@@ -19,3 +19,19 @@ exponent, and digits without a point always stayed an integer.
 **Test.** `PartitionValuesTest`, and pyarrow's own directories in `test_parquet_types.py`.
 
 **Cost.** None.
+
+## Binary values and extreme floats
+
+**Found by** an independent tester of the connectors.
+
+**How it showed.** A Delta table gave another policy than the same rows in plain Parquet. The binary value `ab` became the category `\u0061\u0062`.
+The double 10²¹ kept its 22 digits, and 10⁹⁰ turned its column into strings.
+
+**Cause.** deltalake escapes each byte, and prints floats without an exponent. The listing did not check for either, nor for the program's limit of 80 characters.
+
+**Fix.** `list_delta_files` and `list_iceberg_files` refuse such a column unless it is in `noncategorical_partitions`, and also decimals that would be read as floats.
+A list of paths cannot carry the type. For 381 random pairs of floats or decimals in several notations, the check refused exactly those whose policy differed.
+
+**Test.** `test_partition_gives_policy_of_stored_values_or_is_refused` and, on a mock table, `test_refuses_partition_that_would_be_read_as_another_type`.
+
+**Cost.** Those refusals.

@@ -2,6 +2,7 @@
 
 import json
 import struct
+from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.fs
@@ -141,6 +142,34 @@ def test_refuses_partition_spellings_that_would_change_categories(tmp_path, type
 def test_accepts_partition_spellings_that_keep_categories(tmp_path, type_name, texts):
     expected = create_converted_table(tmp_path, type_name, texts)
     assert list_delta_files(tmp_path) == expected
+
+
+@pytest.mark.parametrize(
+    ("values", "is_refused"),
+    [
+        ([b"ab", b"cd"], True),
+        ([1e21, 2e21], True),
+        ([1e90, 0.5], True),
+        ([1e-90, 2e-90], True),
+        ([1.2345678901234566e-7, 2.3456789012345676e-7], True),
+        ([1e20, 2e20], False),
+        ([1e21, 0.5], False),
+        ([1e-7, 2e-7], False),
+        ([Decimal(10**21), Decimal(2 * 10**21)], False),
+    ],
+    ids=str,
+)
+def test_partition_gives_policy_of_stored_values_or_is_refused(cluster, tmp_path, values, is_refused):
+    table = create_table(channel=pa.array(values * 600))
+    write_deltalake(tmp_path / "table", table, partition_by=["channel"])
+    if is_refused:
+        with pytest.raises(RefusedError, match="partition column 'channel'.*noncategorical_partitions"):
+            list_delta_files(tmp_path / "table")
+        assert len(list_delta_files(tmp_path / "table", noncategorical_partitions=["channel"])) == 2
+        return
+    job = create_job(input={"paths": list_delta_files(tmp_path / "table")})
+    expected = cluster.compute_policy(write_job(tmp_path / "plain", create_job(), [table]))
+    assert Client(cluster.addresses).run_job(job).policy.content.decode() == expected
 
 
 def test_accepts_partitions_of_every_common_type(tmp_path):

@@ -1,6 +1,7 @@
 """list_iceberg_files on a mock table, because the environment's Python has no build of PyIceberg."""
 
 from datetime import date
+from decimal import Decimal
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -95,6 +96,21 @@ def test_refuses_partition_spellings_that_would_change_categories(partition_type
     with pytest.raises(RefusedError, match="partition column 'p'.*noncategorical_partitions"):
         list_iceberg_files(table)
     assert list_iceberg_files(table, noncategorical_partitions=["p"]) == paths
+
+
+@pytest.mark.parametrize(
+    ("partition_type", "values_by_text"),
+    [
+        (pa.float64(), {"1000000000000000000000": 1e21}),
+        (pa.decimal128(22, 20), {text: Decimal(text) for text in ("0.10000000000000000001", "2.5")}),
+        (pa.binary(), {"1.50": b"1.50"}),
+    ],
+    ids=str,
+)
+def test_refuses_partition_that_would_be_read_as_another_type(partition_type, values_by_text):
+    files = [create_file(f"/p={text}/0.parquet", [value]) for text, value in values_by_text.items()]
+    with pytest.raises(RefusedError, match="partition column 'p'"):
+        list_iceberg_files(create_mock_table(*files, partition_type=partition_type))
 
 
 @pytest.mark.parametrize(
