@@ -53,14 +53,13 @@ bool may_hold_rows(std::string_view name, uint64_t size_bytes) { return size_byt
 
 class FileLister {
  public:
-  FileLister(fs::path data_directory, uint32_t reader_version, ListedStatuses* statuses, FileListMemory& memory,
-             AbsentPaths* absent_paths, std::string* denial_message)
+  FileLister(fs::path data_directory, uint32_t reader_version, const ListingOptions& options)
       : data_directory_(std::move(data_directory)),
         reader_version_(reader_version),
-        statuses_(statuses),
-        memory_(memory),
-        absent_paths_(absent_paths),
-        denial_message_(denial_message) {}
+        statuses_(options.statuses),
+        memory_(options.memory != nullptr ? *options.memory : unlimited_memory_),
+        absent_paths_(options.absent_paths),
+        denial_message_(options.denial_message) {}
 
   // Call before add_path. Requests run in parallel, because `paths` may name every file of a table.
   void probe_s3_objects(const std::vector<std::string>& paths) {
@@ -253,7 +252,8 @@ class FileLister {
     add_file(uri, entry.path());
   }
 
-  void add_directory(const Selection& selection, const std::string& relative_path, const fs::path& canonical_path) {
+  // Returns whether the directory has data, as is_path_present defines it.
+  bool add_directory(const Selection& selection, const std::string& relative_path, const fs::path& canonical_path) {
     if (std::ranges::find(ancestors_, canonical_path) != ancestors_.end()) {
       throw_refused("cannot list input path {}: it is part of a link cycle",
                     quote_text(selection.root_uri + relative_path));
@@ -263,6 +263,7 @@ class FileLister {
     // A directory on a network file system has the same entries on every machine.
     const bool is_compared = absent_paths_ != nullptr && !is_network_file_system(canonical_path);
     ListedDirectory directory{.version = is_compared ? find_path_version(path.first) : ""};
+    bool is_present = false;
     for (const fs::directory_entry& child : fs::directory_iterator(canonical_path)) {
       FileOperationScope::record_progress();
       std::error_code error;  // A broken link is reported below, if it is selected.
@@ -288,22 +289,25 @@ class FileLister {
         const fs::directory_entry target = child.is_symlink() ? fs::directory_entry(fs::canonical(child)) : child;
         if (is_directory) {
           if (child.is_symlink()) probe_ancestors(target);
-          add_directory(selection, child_path, target);
+          is_present |= add_directory(selection, child_path, target);
+          is_present = is_present || (child.is_symlink() && !fs::is_empty(target));
         } else {
           used_directories_.insert(append_slash(canonical_path));
           add_regular_file(selection.root_uri + child_path, target);
           markers_.add_data_file(child.path().native());
           has_content_ = has_content_ || may_hold_rows(name, target.file_size());
+          is_present = is_present || (absent_paths_ != nullptr && target.file_size() != 0);
         }
       });
     }
     ancestors_.pop_back();
-    if (absent_paths_ == nullptr) return;
-    if (!is_path_present(path)) {
+    if (absent_paths_ == nullptr) return is_present;
+    if (!is_present) {
       absent_paths_->add_path(path);
     } else if (is_compared) {
       absent_paths_->add_directory(path, std::move(directory));
     }
+    return is_present;
   }
 
   // Lists the directories that would mark an ancestor of `root`, except those that an earlier call listed.
@@ -398,6 +402,7 @@ class FileLister {
   fs::path data_directory_;
   uint32_t reader_version_;
   ListedStatuses* statuses_;
+  FileListMemory unlimited_memory_;
   FileListMemory& memory_;
   AbsentPaths* absent_paths_;
   std::string* denial_message_;
@@ -422,11 +427,8 @@ class FileLister {
 }  // namespace
 
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const fs::path& data_directory,
-                                          uint32_t reader_version, ListedStatuses* statuses, FileListMemory* memory,
-                                          AbsentPaths* absent_paths, std::string* denial_message) {
-  FileListMemory unlimited_memory;
-  FileLister lister(data_directory, reader_version, statuses, memory != nullptr ? *memory : unlimited_memory,
-                    absent_paths, denial_message);
+                                          uint32_t reader_version, const ListingOptions& options) {
+  FileLister lister(data_directory, reader_version, options);
   try {
     lister.probe_s3_objects(paths);
     for (const std::string& path : paths) lister.add_path(path);

@@ -68,13 +68,12 @@ void check_has_version(const InputFile& file) {
 }  // namespace
 
 std::vector<InputFile> pin_input_snapshot(const std::vector<std::string>& paths, const fs::path& data_directory,
-                                          uint32_t reader_version, const FilePinner& pin_files, FileListMemory* memory,
-                                          const std::function<bool(const std::string&)>& is_omitted,
-                                          AbsentPaths* absent_paths, std::string* denial_message) {
+                                          uint32_t reader_version, const FilePinner& pin_files, ListingOptions options,
+                                          const std::function<bool(const std::string&)>& is_omitted) {
   const auto list_files = [&] {
     Listing listing;
-    listing.uris = list_input_files(paths, data_directory, reader_version, &listing.statuses, memory, absent_paths,
-                                    denial_message);
+    options.statuses = &listing.statuses;
+    listing.uris = list_input_files(paths, data_directory, reader_version, options);
     if (is_omitted) std::erase_if(listing.uris, is_omitted);
     return listing;
   };

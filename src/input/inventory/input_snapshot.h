@@ -17,11 +17,10 @@ using FilePinner =
 // Returns the pinned files of one state of `paths`. It lists them before and after `pin_files`, and starts again if a
 // name or a version has changed. If files are only being added, it returns those of a recent listing. Throws as
 // list_input_files and `pin_files` do, and kRefused if the input keeps changing or an S3 object has no ETag.
-// Listed URIs for which `is_omitted` returns true are neither pinned nor compared.
+// Listed URIs for which `is_omitted` returns true are neither pinned nor compared. `options.statuses` is ignored.
 std::vector<InputFile> pin_input_snapshot(const std::vector<std::string>& paths,
                                           const std::filesystem::path& data_directory, uint32_t reader_version,
-                                          const FilePinner& pin_files, FileListMemory* memory = nullptr,
-                                          const std::function<bool(const std::string&)>& is_omitted = {},
-                                          AbsentPaths* absent_paths = nullptr, std::string* denial_message = nullptr);
+                                          const FilePinner& pin_files, ListingOptions options = {},
+                                          const std::function<bool(const std::string&)>& is_omitted = {});
 
 }  // namespace exactsplit

@@ -78,7 +78,7 @@ bool has_files_at_paths(const std::vector<std::string>& paths) {
 bool has_read_permission(std::vector<std::string> paths, uint32_t reader_version, FileListMemory& memory) {
   std::erase_if(paths, is_uri);
   try {
-    for (const std::string& uri : list_input_files(paths, {}, reader_version, nullptr, &memory))
+    for (const std::string& uri : list_input_files(paths, {}, reader_version, {.memory = &memory}))
       check_read_permission(uri, {});
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;

@@ -328,8 +328,8 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
                        });
   };
   try {
-    files = pin_input_snapshot(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, pin_files, &memory,
-                               {}, &absent_paths);
+    files = pin_input_snapshot(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, pin_files,
+                               {.memory = &memory, .absent_paths = &absent_paths});
   } catch (const Error& error) {
     absent_paths.clear_directories();  // A further entry on a peer would not remove the cause of the error.
     if (error.get_kind() == ErrorKind::kRefused) check_mounts();
@@ -596,8 +596,9 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
   std::vector<InputFile> files =
       request.contains("uris")
           ? pin_files(request.at("uris").get<std::vector<std::string>>(), {})
-          : pin_input_snapshot(paths, data_directory_, job.input.reader_version, pin_files, &memory, is_omitted,
-                               /*absent_paths=*/nullptr, reports_denied_files ? &listing_denial : nullptr);
+          : pin_input_snapshot(paths, data_directory_, job.input.reader_version, pin_files,
+                               {.memory = &memory, .denial_message = reports_denied_files ? &listing_denial : nullptr},
+                               is_omitted);
   for (const auto& [uri, version] : omitted_versions_by_uri) files.push_back({.uri = uri, .version = version});
   nlohmann::json response = {{"files", files}, {"checksums", nlohmann::json::array()}};
   for (const InputFile& file : files) response["checksums"].push_back(file.partial_checksum);
