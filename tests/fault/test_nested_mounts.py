@@ -1,13 +1,15 @@
 """Some workers lack a volume below the job's input path."""
 
 import json
+import os
 import shutil
 import signal
 
+import pyarrow.parquet
 import pytest
 from deployment import Deployment, replace_input
 from support.program import UNSHARE, wait_until
-from test_worker_views import MOUNT_PATH, list_files, start_machine
+from test_worker_views import FAST_TIMEOUTS, MOUNT_PATH, list_files, start_machine, start_on_machine
 
 
 @pytest.fixture
@@ -305,21 +307,74 @@ def test_stale_data_file_on_unmounted_peer_is_ignored(deployment, job):
     assert worker.wait_for_result(job_path) == worker.run_job(job)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the listing waits only for most of the pool")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker that stays down cannot be asked")
 def test_inventory_omits_no_volume_of_a_silent_minority(deployment, job):
     worker, _, holder = (start_with_volumes(deployment, job, each) for each in ([0, 1], [0, 1], [0, 1, 2]))
     holder.process.kill()
     holder.process.wait()
-    assert (
-        worker.request_document("/v1/inventories", {"job": replace_input(job, paths=[MOUNT_PATH])})["row_count"] == 6000
-    )
+    assert count_mounted_rows(worker, job) == 6000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 1,024 directories are compared")
+def count_mounted_rows(worker, job):
+    return worker.request_document("/v1/inventories", {"job": replace_input(job, paths=[MOUNT_PATH])})["row_count"]
+
+
 def test_inventory_omits_no_volume_after_many_empty_directories(deployment, job):
     worker, _ = (start_with_volumes(deployment, job, each) for each in ([0, 1], [0, 1, 2]))
     for index in range(1024):
         get_mount_point(deployment, 0, 0).with_name(f"empty{index}").mkdir()
-    assert (
-        worker.request_document("/v1/inventories", {"job": replace_input(job, paths=[MOUNT_PATH])})["row_count"] == 6000
-    )
+    assert count_mounted_rows(worker, job) == 6000
+
+
+def create_partitions(deployment, job, directories, count):
+    """Each has one file with a header and no rows, in every one of `directories`."""
+    schema = pyarrow.parquet.read_schema(list_files(job)[0])
+    for index in range(count):
+        path = deployment.directory / f"empty{index}.parquet"
+        pyarrow.parquet.write_table(schema.empty_table(), path)
+        for directory in directories:
+            (directory / f"partition{index}").mkdir()
+            (directory / f"partition{index}" / path.name).symlink_to(path)
+
+
+def test_inventory_omits_no_absent_mount_point_after_many_directories(deployment, job):
+    worker, _ = (start_without_mount_points(deployment, job, each) for each in ([0, 1], [0, 1, 2]))
+    get_mount_point(deployment, 1, 2).rename(get_mount_point(deployment, 1, 1) / "loans/volume2")
+    create_partitions(deployment, job, [get_mount_point(deployment, index, 0).parent for index in (0, 1)], 1100)
+    assert count_mounted_rows(worker, job) == 6000
+
+
+def test_inventory_omits_no_absent_mount_point_after_many_reported_entries(deployment, job):
+    worker, _ = (start_without_mount_points(deployment, job, each) for each in ([0, 1], [0, 1, 2]))
+    get_mount_point(deployment, 1, 2).rename(get_mount_point(deployment, 1, 1) / "volume2")
+    # These names change every checksum of the acceptor's summary, so the peer reports all of its entries.
+    for index in range(3, 1000):
+        get_mount_point(deployment, 1, index).mkdir()
+    directories = [get_mount_point(deployment, index, 0).parent for index in (0, 1)]
+    create_partitions(deployment, job, directories, 1)
+    for directory in directories:
+        for index in range(1100):
+            os.link(deployment.directory / "empty0.parquet", directory / f"empty{index}.parquet")
+    assert count_mounted_rows(worker, job) == 6000
+
+
+@pytest.mark.parametrize("fault", ["pause", "restart"])
+def test_job_waits_for_leased_minority_that_has_the_volume(deployment, job, fault):
+    worker, _, holder = (start_with_volumes(deployment, job, each) for each in ([0, 1], [0, 1], [0, 1, 2]))
+    expected = worker.run_job(job, worker_count=1)
+    holder.process.send_signal(signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
+    job_path = worker.submit_job(replace_input(job, paths=[MOUNT_PATH]))
+    wait_until(lambda: "about the input's empty directories" in worker.log_path.read_text())
+    if fault == "pause":
+        holder.process.send_signal(signal.SIGCONT)
+    else:
+        start_on_machine(deployment, get_mount_point(deployment, 2, 0).parent)
+    assert worker.wait_for_result(job_path) == expected
+
+
+def test_job_with_empty_directory_succeeds_beside_paused_worker(deployment, job):
+    worker, _, peer = (deployment.start_worker(*FAST_TIMEOUTS) for _ in range(3))
+    expected = worker.run_job(job, worker_count=1)
+    list_files(job)[0].with_name("empty").mkdir()
+    peer.process.send_signal(signal.SIGSTOP)
+    assert worker.run_job(job) == expected

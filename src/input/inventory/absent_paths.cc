@@ -1,7 +1,6 @@
 #include "input/inventory/absent_paths.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "common/hash.h"
 #include "input/value_text.h"
@@ -9,41 +8,60 @@
 namespace exactsplit {
 namespace {
 
-std::pair<size_t, SelectedPath> prepend_depth(const SelectedPath& path) {
-  return {split_path(path.first).size(), path};
+uint64_t get_text_size(const SelectedPath& path) { return path.first.size() + path.second.pattern.size(); }
+uint64_t get_text_size(const AbsentPaths::Directories::value_type& entry) { return get_text_size(entry.first); }
+
+// Returns the longest prefix of [begin, end) that fits in a request, even if JSON escapes every byte.
+template <typename Iterator>
+std::ranges::subrange<Iterator> take_batch(Iterator begin, Iterator end) {
+  constexpr uint64_t kMaxTextBytes = uint64_t{512} << 10;
+  Iterator position = begin;
+  for (uint64_t count = 0, text_bytes = 0;
+       position != end && count < kMaxComparedPathCount && text_bytes < kMaxTextBytes; ++count) {
+    text_bytes += get_text_size(*position++);
+  }
+  return {begin, position};
 }
 
 }  // namespace
 
-void AbsentPaths::add_path(const SelectedPath& path) {
-  if (!is_valid_utf8(path.first)) return;  // Files below it would be refused.
-  paths_by_depth_.insert(prepend_depth(path));
-  if (paths_by_depth_.size() > kMaxComparedPathCount) paths_by_depth_.erase(std::prev(paths_by_depth_.end()));
+DirectorySummaries AbsentPaths::Batch::summarize_directories() const {
+  DirectorySummaries summaries;
+  for (const auto& [path, directory] : directories) summaries[path] = directory.compute_summary();
+  return summaries;
 }
 
-PathSet AbsentPaths::list_paths() const {
-  const auto paths = std::views::values(paths_by_depth_);
-  return {paths.begin(), paths.end()};
+uint64_t AbsentPaths::estimate_path_memory(const SelectedPath& path) {
+  constexpr uint64_t kEntryBytes = 384;  // A tree node, a version, and the allocator's overhead.
+  return kEntryBytes + get_text_size(path);
+}
+
+void AbsentPaths::add_path(const SelectedPath& path) {
+  if (is_valid_utf8(path.first)) paths_.insert(path);  // Files below any other would be refused.
 }
 
 void AbsentPaths::add_directory(const SelectedPath& path, ListedDirectory directory) {
   if (!is_valid_utf8(path.first)) return;
   std::ranges::sort(directory.name_checksums);
-  directories_by_depth_[prepend_depth(path)] = std::move(directory);
-  if (directories_by_depth_.size() > kMaxComparedPathCount)
-    directories_by_depth_.erase(std::prev(directories_by_depth_.end()));
+  directories_[path] = std::move(directory);
 }
 
-DirectorySummaries AbsentPaths::summarize_directories() const {
-  DirectorySummaries summaries;
-  for (const auto& [key, directory] : directories_by_depth_) summaries[key.second] = directory.compute_summary();
-  return summaries;
+std::vector<AbsentPaths::Batch> AbsentPaths::list_batches() const {
+  std::vector<Batch> batches;
+  auto path = paths_.begin();
+  auto directory = directories_.begin();
+  while (path != paths_.end() || directory != directories_.end()) {
+    batches.push_back({take_batch(path, paths_.end()), take_batch(directory, directories_.end())});
+    path = batches.back().paths.end();
+    directory = batches.back().directories.end();
+  }
+  return batches;
 }
 
 bool AbsentPaths::is_unlisted_entry(const SelectedPath& path) const {
   const size_t name_offset = path.first.rfind('/') + 1;
-  const auto parent = directories_by_depth_.find(prepend_depth({path.first.substr(0, name_offset), path.second}));
-  return parent != directories_by_depth_.end() && name_offset < path.first.size() &&
+  const auto parent = directories_.find({path.first.substr(0, name_offset), path.second});
+  return parent != directories_.end() && name_offset < path.first.size() &&
          !std::ranges::binary_search(parent->second.name_checksums, compute_checksum(path.first.substr(name_offset)));
 }
 

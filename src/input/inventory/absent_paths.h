@@ -1,8 +1,9 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <set>
-#include <utility>
+#include <vector>
 
 #include "input/inventory/directory_summary.h"
 
@@ -11,23 +12,37 @@ namespace exactsplit {
 using DirectorySummaries = std::map<SelectedPath, DirectorySummary>;
 
 // Where a listing may have missed a volume that this machine lacks: in directories without data, at broken links, and
-// in directories that may lack even the mount point. Every worker is asked about them, so each kind is limited to the
-// kMaxComparedPathCount paths with the fewest components.
+// in directories that may lack even the mount point. Every worker is asked about them.
 class AbsentPaths {
  public:
+  using Directories = std::map<SelectedPath, ListedDirectory>;
+
+  // The paths of one request. It is valid until the next change of the AbsentPaths.
+  struct Batch {
+    [[nodiscard]] DirectorySummaries summarize_directories() const;
+
+    std::ranges::subrange<PathSet::const_iterator> paths;
+    std::ranges::subrange<Directories::const_iterator> directories;
+  };
+
+  // Returns the memory that add_path or add_directory keeps for `path`, without the checksums of its entries.
+  static uint64_t estimate_path_memory(const SelectedPath& path);
+
   void add_path(const SelectedPath& path);
-  [[nodiscard]] PathSet list_paths() const;
+  [[nodiscard]] const PathSet& get_paths() const { return paths_; }
 
   // `path` ends in "/". Replaces an earlier listing of it.
   void add_directory(const SelectedPath& path, ListedDirectory directory);
-  void clear_directories() { directories_by_depth_.clear(); }
-  [[nodiscard]] DirectorySummaries summarize_directories() const;
+  void clear_directories() { directories_.clear(); }
   // Returns whether the parent of `path` is an added directory, whose listing lacked it.
   [[nodiscard]] bool is_unlisted_entry(const SelectedPath& path) const;
 
+  // Returns batches that cover all paths and directories. Each has at most kMaxComparedPathCount of each kind.
+  [[nodiscard]] std::vector<Batch> list_batches() const;
+
  private:
-  std::set<std::pair<size_t, SelectedPath>> paths_by_depth_;
-  std::map<std::pair<size_t, SelectedPath>, ListedDirectory> directories_by_depth_;  // With sorted name_checksums.
+  PathSet paths_;
+  Directories directories_;  // With sorted name_checksums.
 };
 
 }  // namespace exactsplit

@@ -56,18 +56,23 @@ void collect_unlisted_entries(const SelectedPath& directory, const DirectorySumm
   const bool may_be_cached = has_unknown_inode(version) || has_unknown_inode(summary.version);
   visit_selected_entries(directory.first, pattern, [&](const fs::directory_entry& entry, uint64_t checksum) {
     if (differences[checksum % differences.size()] == 0) return;
-    PathSet* paths = &entries.paths;
+    const SelectedPath path(entry.path(), directory.second);
+    if (!is_valid_utf8(path.first) || (entries.cursor && path <= *entries.cursor)) return;
+    if (entries.paths.size() == kMaxComparedPathCount && path > *entries.paths.rbegin()) return;
+    bool has_equal_inode = false;
     try {
       if (may_be_shared && (!entry.is_directory() || find_mount_point(entry) == find_mount_point(directory.first))) {
         if (may_be_cached) return;
-        paths = &entries.equal_inode_paths;
+        has_equal_inode = true;
       }
-      if (paths->size() >= kMaxComparedPathCount || !has_data(entry, pattern)) return;
+      if (!has_data(entry, pattern)) return;
     } catch (const fs::filesystem_error& error) {
       if (is_permanent(error)) return;
     }
-    if (paths->size() < kMaxComparedPathCount && is_valid_utf8(entry.path().native()))
-      paths->emplace(entry.path(), directory.second);
+    entries.paths.insert(path);
+    if (has_equal_inode) entries.equal_inode_paths.insert(path);
+    if (entries.paths.size() > kMaxComparedPathCount)
+      entries.equal_inode_paths.erase(entries.paths.extract(std::prev(entries.paths.end())).value());
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,15 +31,17 @@ struct ListedDirectory {
 // Returns the version of a file or directory, or "" if it cannot be opened.
 std::string find_path_version(const std::string& path);
 
+// One page of entries: the first kMaxComparedPathCount after `cursor`.
 struct UnlistedEntries {
+  std::optional<SelectedPath> cursor;
   PathSet paths;
-  // Their directory has the listed one's inode. Either it is that directory and a writer has added them, or the inodes
-  // are equal by chance, as for the roots of two disks.
+  // Those of `paths` whose directory has the listed one's inode. Either it is that directory and a writer has added
+  // them, or the inodes are equal by chance, as for the roots of two disks.
   PathSet equal_inode_paths;
 };
 
 // Adds to `entries` those of `directory` with data that the listing of `summary` may have lacked, and a few that it
-// had, until a set has kMaxComparedPathCount. Reads `directory` only if its version differs. Ignores its I/O errors.
+// had. Reads `directory` only if its version differs. Ignores its I/O errors.
 void collect_unlisted_entries(const SelectedPath& directory, const DirectorySummary& summary, UnlistedEntries& entries);
 
 }  // namespace exactsplit

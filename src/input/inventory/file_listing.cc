@@ -153,11 +153,15 @@ class FileLister {
     return relative_path.ends_with('/') ? pattern.selects_descendant(relative_path) : pattern.selects(relative_path);
   }
 
+  [[nodiscard]] bool try_reserve_more(uint64_t size_bytes) {
+    file_bytes_ += size_bytes;
+    is_only_counting_ = is_only_counting_ || !memory_.try_reserve(file_bytes_);
+    return !is_only_counting_;
+  }
+
   void add_file(const std::string& uri, const std::string& identity) {
     if (!is_valid_utf8(uri)) throw_refused("cannot list file {}: its name is not valid UTF-8", quote_text(uri));
-    file_bytes_ += estimate_file_memory(uri);
-    is_only_counting_ = is_only_counting_ || !memory_.try_reserve(file_bytes_);
-    if (is_only_counting_) return used_directories_.clear();
+    if (!try_reserve_more(estimate_file_memory(uri))) return used_directories_.clear();
     const auto [entry, is_new] = uris_by_identity_.emplace(identity, uri);
     if (!is_new) {
       // Another worker's files may make it staged for one of the paths, so assemble_inventory checks it.
@@ -301,11 +305,12 @@ class FileLister {
       });
     }
     ancestors_.pop_back();
-    if (absent_paths_ == nullptr) return is_present;
-    if (!is_present) {
-      absent_paths_->add_path(path);
-    } else if (is_compared) {
+    if (absent_paths_ == nullptr || (is_present && !is_compared)) return is_present;
+    if (!try_reserve_more(AbsentPaths::estimate_path_memory(path))) return is_present;
+    if (is_present) {
       absent_paths_->add_directory(path, std::move(directory));
+    } else {
+      absent_paths_->add_path(path);
     }
     return is_present;
   }
@@ -406,7 +411,7 @@ class FileLister {
   FileListMemory& memory_;
   AbsentPaths* absent_paths_;
   std::string* denial_message_;
-  uint64_t file_bytes_ = 0;     // The memory of the selected files.
+  uint64_t file_bytes_ = 0;     // The memory of the selected files, and of `absent_paths_`.
   uint64_t object_bytes_ = 0;   // That of the longest S3 listing.
   uint64_t omitted_bytes_ = 0;  // That of the S3 objects that were not kept, if all are selected.
   bool is_only_counting_ = false;

@@ -1,5 +1,7 @@
 #include "worker/api/missing_mounts.h"
 
+#include <fmt/ranges.h>
+
 #include <atomic>
 #include <mutex>
 #include <thread>
@@ -14,6 +16,8 @@
 namespace exactsplit {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+using RequestSender = std::function<nlohmann::json(nlohmann::json request)>;
 using VolumesByPath = std::map<SelectedPath, Volume>;
 using VersionFetcher = std::function<std::string(const std::string& path)>;
 
@@ -63,14 +67,16 @@ bool may_share_directory(const std::string& directory, const VersionFetcher& fet
 }
 
 struct PeerComparison {
+  [[nodiscard]] bool has_difference() const { return error || !missing_paths.empty(); }
+
   PathSet missing_paths;
   bool has_io_error = false;
   std::optional<Error> error;  // Takes precedence over `missing_paths`.
 };
 
-PeerComparison compare_with_peer(const AbsentPaths& absent_paths, const PathSet& empty_paths,
-                                 std::span<const InputFile> files, const WorkerIdentity& peer,
-                                 const nlohmann::json& response, const VersionFetcher& fetch_peer_version) {
+PeerComparison compare_with_peer(const AbsentPaths& absent_paths, std::span<const InputFile> files,
+                                 const WorkerIdentity& peer, const nlohmann::json& response,
+                                 const VersionFetcher& fetch_peer_version) {
   PeerComparison comparison;
   std::map<const InputFile*, std::string> peer_versions;
   std::map<std::string, bool> is_shared_by_directory;
@@ -78,7 +84,7 @@ PeerComparison compare_with_peer(const AbsentPaths& absent_paths, const PathSet&
   const PathSet marker_paths = response.value("marker_paths", PathSet());
   for (const auto& [path, volume] : response.value("present_paths", VolumesByPath())) {
     const bool is_unlisted = absent_paths.is_unlisted_entry(path);
-    if (!is_unlisted && !empty_paths.contains(path)) continue;
+    if (!is_unlisted && !absent_paths.get_paths().contains(path)) continue;
     if (is_unlisted && equal_inode_paths.contains(path)) {
       const auto [entry, is_new] = is_shared_by_directory.try_emplace(path.first.substr(0, path.first.rfind('/') + 1));
       if (is_new) entry->second = may_share_directory(entry->first, fetch_peer_version);
@@ -121,20 +127,47 @@ PeerComparison compare_with_peer(const AbsentPaths& absent_paths, const PathSet&
   return comparison;
 }
 
+// Compares the pages of the peer's response to `batch`, up to the first one with a difference.
+PeerComparison compare_batch(const AbsentPaths& absent_paths, const AbsentPaths::Batch& batch,
+                             std::span<const InputFile> files, const WorkerIdentity& peer,
+                             const RequestSender& send_request) {
+  const auto fetch_version = [&](const std::string& uri) {
+    return send_request({{"pinned_uri", uri}}).value("version", "");
+  };
+  nlohmann::json request{{"absent_paths", PathSet(batch.paths.begin(), batch.paths.end())},
+                         {"directories", batch.summarize_directories()}};
+  for (bool has_io_error = false;;) {
+    const nlohmann::json response = send_request(request);
+    PeerComparison comparison = compare_with_peer(absent_paths, files, peer, response, fetch_version);
+    comparison.has_io_error |= has_io_error;
+    has_io_error = comparison.has_io_error;
+    if (comparison.has_difference() || !response.contains("cursor")) return comparison;
+    request.update({{"absent_paths", PathSet()}, {"cursor", response.at("cursor")}});
+  }
+}
+
+// How far one peer has answered.
+struct PeerProgress {
+  size_t batch_count = 0;      // The leading batches that need no further request.
+  Clock::time_point deadline;  // For the next batch.
+  bool has_answered = false;   // Every batch, perhaps with an I/O error.
+};
+
 }  // namespace
 
 nlohmann::json answer_mount_request(const nlohmann::json& request) {
   if (request.contains("pinned_uri")) return {{"version", find_path_version(request.at("pinned_uri"))}};
   UnlistedEntries entries;
+  if (request.contains("cursor")) entries.cursor = request.at("cursor").get<SelectedPath>();
   for (const auto& [directory, summary] : request.at("directories").get<DirectorySummaries>())
     collect_unlisted_entries(directory, summary, entries);
-  entries.paths.insert(entries.equal_inode_paths.begin(), entries.equal_inode_paths.end());
+  nlohmann::json response{{"equal_inode_paths", entries.equal_inode_paths}};
+  if (entries.paths.size() == kMaxComparedPathCount) response["cursor"] = *entries.paths.rbegin();
   PathSet marker_paths = entries.paths;
   std::erase_if(marker_paths, [](const SelectedPath& path) { return !is_text_marker(path.first); });
   entries.paths.merge(request.at("absent_paths").get<PathSet>());
-  return {{"present_paths", find_present_paths(entries.paths)},
-          {"equal_inode_paths", entries.equal_inode_paths},
-          {"marker_paths", marker_paths}};
+  response.update({{"present_paths", find_present_paths(entries.paths)}, {"marker_paths", marker_paths}});
+  return response;
 }
 
 std::vector<std::string> list_requested_paths(const nlohmann::json& request) {
@@ -149,40 +182,63 @@ std::vector<std::string> list_requested_paths(const nlohmann::json& request) {
 void check_absent_paths(const AbsentPaths& absent_paths, std::span<const InputFile> files,
                         WorkerDirectory& worker_directory, std::chrono::milliseconds timeout,
                         const std::function<nlohmann::json(const WorkerIdentity&, nlohmann::json request)>& ask_peer) {
-  const PathSet empty_paths = absent_paths.list_paths();
-  const nlohmann::json request{{"absent_paths", empty_paths}, {"directories", absent_paths.summarize_directories()}};
-  if (empty_paths.empty() && request.at("directories").empty()) return;
+  const std::vector<AbsentPaths::Batch> batches = absent_paths.list_batches();
+  if (batches.empty()) return;
   constexpr int kMaxAttemptCount = 20;
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  const Clock::time_point deadline = Clock::now() + timeout;
+  std::map<Incarnation, PeerProgress> progress_by_peer;
+  PeerComparison total;
+  std::mutex mutex;
+  std::atomic<bool> has_difference = false;
+  const auto compare_remaining_batches = [&](const WorkerIdentity& peer, PeerProgress& progress) {
+    for (size_t index = progress.batch_count; index < batches.size() && !has_difference; ++index) {
+      PeerComparison comparison = compare_batch(absent_paths, batches[index], files, peer,
+                                                std::bind_front(std::cref(ask_peer), std::cref(peer)));
+      if (!comparison.has_io_error && index == progress.batch_count) progress = {index + 1, Clock::now() + timeout};
+      if (comparison.has_difference()) has_difference = true;
+      const std::scoped_lock lock(mutex);
+      total.missing_paths.merge(comparison.missing_paths);
+      if (comparison.error) total.error = comparison.error;
+    }
+    progress.has_answered = true;
+  };
   for (;; std::this_thread::sleep_for(timeout / kMaxAttemptCount)) {
     std::vector<WorkerIdentity> peers = worker_directory.list_workers(std::chrono::milliseconds(0));
     std::erase(peers, worker_directory.get_identity());
-    PeerComparison total;
-    std::atomic<size_t> answer_count = 1;
-    std::mutex mutex;
+    for (const WorkerIdentity& peer : peers) progress_by_peer.emplace(peer.incarnation, PeerProgress{0, deadline});
     IoTaskRunner().run_parallel(peers.size(), [&](size_t index) {
-      const WorkerIdentity& peer = peers[index];
+      PeerProgress& progress = progress_by_peer.at(peers[index].incarnation);
       try {
-        PeerComparison comparison = compare_with_peer(
-            absent_paths, empty_paths, files, peer, ask_peer(peer, request),
-            [&](const std::string& uri) { return ask_peer(peer, {{"pinned_uri", uri}}).value("version", ""); });
-        const std::scoped_lock lock(mutex);
-        total.missing_paths.merge(comparison.missing_paths);
-        total.has_io_error |= comparison.has_io_error;
-        if (comparison.error) total.error = comparison.error;
-        ++answer_count;
+        compare_remaining_batches(peers[index], progress);
       } catch (const Error& error) {
-        log_info({}, "cannot ask worker={} about the input's empty directories and mount points: {}", peer.api_address,
-                 error.what());
+        log_info({}, "cannot ask worker={} about the input's empty directories and mount points: {}",
+                 peers[index].api_address, error.what());
         // An earlier release refuses the request, and would do so again.
-        if (error.get_kind() == ErrorKind::kRefused) ++answer_count;
+        if (error.get_kind() == ErrorKind::kRefused) progress = {batches.size(), deadline, true};
       }
     });
     if (total.error) throw Error(*total.error);
     if (!total.missing_paths.empty())
       throw_missing_mount(std::move(total.missing_paths), files, worker_directory.get_identity());
-    if ((2 * answer_count > peers.size() + 1 && !total.has_io_error) || std::chrono::steady_clock::now() > deadline)
-      return;
+    size_t answer_count = 1;
+    bool has_awaited_peer = false;
+    std::vector<std::string> incomplete_addresses;
+    for (const WorkerIdentity& peer : peers) {
+      const PeerProgress& progress = progress_by_peer.at(peer.incarnation);
+      answer_count += progress.has_answered ? 1 : 0;
+      if (progress.batch_count == batches.size()) continue;
+      incomplete_addresses.push_back(peer.api_address);
+      // Without any of these signs, one unreachable worker would delay every job (journal/nested-mount.md).
+      const bool is_awaited = progress.has_answered || progress.batch_count > 0 || !absent_paths.get_paths().empty();
+      has_awaited_peer = has_awaited_peer || (is_awaited && Clock::now() <= progress.deadline);
+    }
+    if (has_awaited_peer || (2 * answer_count <= peers.size() + 1 && Clock::now() <= deadline)) continue;
+    if (!incomplete_addresses.empty()) {
+      log_warning({},
+                  "cannot compare the input's directories with workers [{}]; a volume that only they have is omitted",
+                  fmt::join(incomplete_addresses, ", "));
+    }
+    return;
   }
 }
 

@@ -30,7 +30,8 @@ std::vector<std::string> list_requested_paths(const nlohmann::json& request);
 
 // Compares the listing that gave `absent_paths` and `files` with the peers' views. `ask_peer` returns a peer's
 // answer_mount_request, and is called concurrently. Retries for `timeout` until most of the pool has answered, and
-// nobody with an I/O error. If a peer has data that the listing lacked, throws one of:
+// nobody with an I/O error. If the listing has a directory without data or a broken link, it waits as long for every
+// peer that has a lease. If a peer has data that the listing lacked, throws one of:
 //   kUnavailable: this worker now has it too.
 //   kRefused: the peer has another version of a listed file, so either view may be a stale copy.
 //   MissingMountError: otherwise.
