@@ -29,8 +29,6 @@ An independent tester of the fix found these.
 | The workers with the volume were paused, restarting or had I/O errors | The acceptor waits up to 10 failure timeouts for most of the pool |
 | A peer's hung mount delayed the inventory by 63 s | A request ends after two failure timeouts, and the inventory takes 6 s |
 
-Each listed directory is now opened twice, which was not timed.
-
 A second independent tester found five more, which the same test file covers:
 
 | Case | Fix |
@@ -75,7 +73,7 @@ These are times of `POST /v1/inventories` on one loaded machine:
 
 By extrapolation, 1,000 workers add 1 to 2 s, or 8 s with 1,024 directories.
 
-**Limit.** Only the 1,024 shallowest directories are compared, and a peer reports at most 1,024 entries. Network file systems and FUSE were not tested.
+**Limit.** Network file systems and FUSE were not tested.
 
 ## Bugs in the comparison of directories
 
@@ -100,8 +98,45 @@ These remain, each with a test that is expected to fail:
 |---|---|
 | A stale data file on such a peer refuses the job | Ignoring it would drop rows where each machine holds a part of the input |
 | A member's stale copy of a pinned file refuses the job, as in 0.4.1 | The member takes it for a changed file. Not attempted |
-| A volume of a silent minority is omitted | Waiting for every worker would stop all jobs while one is down |
-| So is one beyond 1,024 directories | Without the limit, a request can exceed its 16 MiB or its deadline, and then nothing is compared. It needs batches |
 
 An independent tester found that a small table with CR line ends passed for a text marker (`text_marker_misclassified`). It no longer does
 (`-k has_a_text_table`). A note with two delimited lines, or with the input's extension, still counts as a stale data file.
+
+## A volume beyond 1,024 directories
+
+Found by the tester of the comparison. The fixer found the same limit on the entries of a peer's response.
+
+**Symptom.** Inventories had 4,000 of 6,000 rows.
+
+**Cause.** One request had to hold all paths, so only the 1,024 shallowest were kept. A peer also stopped after 1,024 entries, which could all be known ones.
+
+**Fix.** The listing keeps every directory, and reserves its memory with that of the files. Requests have at most 1,024 paths and about 512 KiB of names
+of each kind, and a response with 1,024 entries has a cursor for the next page. A retry continues at the batch that failed.
+
+**Tests.** `-k after_many` in `tests/fault/test_nested_mounts.py`.
+
+**Cost.** With 100,000 empty directories and three workers, the acceptor's peak grew from 64 to 91 MiB. At `--memory-limit 64MiB` that input is now
+refused, with a limit of 198 MiB, and 10,000 still fit. The inventory took 9.4 s instead of 14.4 s on a loaded machine, because the listing no longer
+opens each directory twice. A peer reads a directory again for each page.
+
+## A volume of a silent minority
+
+Found by the same tester.
+
+**Symptom.** The only worker with a volume was paused for 3 s, or restarted after a crash. The job omitted its rows.
+
+**Fix, in part.** If the listing has a directory without data or a broken link, the acceptor waits for every worker that has a lease, for up to
+10 failure timeouts. So it does for a peer that has answered an earlier batch. A warning names the leased workers that never answered.
+
+**Test.** `test_job_waits_for_leased_minority_that_has_the_volume`.
+
+**Cost.** With an empty directory in the input and one of three workers paused, an inventory takes 9.5 s once, instead of 3.3 s while the lease lasts.
+A worker that renews its lease but cannot be reached delays each such job by the whole 10 failure timeouts. Other input waits no longer than before.
+
+**No complete fix exists.** Take workers A and B, which see an empty directory in the input, and C, which has stopped for good or is cut off. In one
+cluster C has a volume there, and in the other it has the same empty directory. A and B observe the same files, leases and timeouts in both. The second job
+must finish with their rows (guarantees, Failures), so the first does too. A longer wait only moves the limit. If the mount point is absent, every input
+on a local disk is such a case, so waiting there would delay all jobs in a partition. `test_inventory_omits_no_volume_of_a_silent_minority` is expected to fail.
+
+**Rejected.** Workers could store their mount tables. But the machine that exports a volume, or reaches it by a link, has no mount there, and the record
+of a removed worker would stop jobs for good.
