@@ -255,11 +255,13 @@ void JobCache::erase_entries_with_prefix(const CacheKey& prefix) {
   cache_.disk.get_table().erase_entries_with_prefix(qualified_prefix);
 }
 
-bool JobCache::can_keep_in_memory(uint64_t size_bytes) const {
+bool JobCache::can_keep_in_memory(uint64_t size_bytes, bool evicts_running_jobs) const {
   // The additional page covers the key and overhead of one buffer.
   return size_bytes <= cache_.memory_bytes &&
          cache_.memory.can_make_room(
-             {job_number_, round_up_to_pages(size_bytes + Buffer::kPaddingBytes) + round_up_to_pages(1)});
+             {.job_number = job_number_,
+              .size_bytes = round_up_to_pages(size_bytes + Buffer::kPaddingBytes) + round_up_to_pages(1),
+              .evicts_running_jobs = evicts_running_jobs});
 }
 
 bool JobCache::can_keep_on_disk(uint64_t size_bytes) const {

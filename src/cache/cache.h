@@ -161,7 +161,7 @@ class JobCache {
   void erase_entries_with_prefix(const CacheKey& prefix);
 
   // Return whether new buffers of `size_bytes` in total would now be kept in memory, or would fit on disk.
-  [[nodiscard]] bool can_keep_in_memory(uint64_t size_bytes) const;
+  [[nodiscard]] bool can_keep_in_memory(uint64_t size_bytes, bool evicts_running_jobs = true) const;
   [[nodiscard]] bool can_keep_on_disk(uint64_t size_bytes) const;
 
   // Charges `size_bytes`, evicting entries as needed. Returns nothing if that cannot make enough room.

@@ -184,6 +184,7 @@ std::optional<std::vector<const EntryTable::Entry*>> EntryTable::select_victims(
   if (selection.is_complete()) return selection.get_victims();
 
   select_from_finished_jobs(selection, capacity_bytes / 4);
+  if (!request.evicts_running_jobs && !selection.is_complete()) return std::nullopt;
 
   const std::vector<const Owner*> owners = sort_running_owners();
   const uint64_t requester_bytes = owners_by_job_number_.at(request.job_number)->size_bytes + request.size_bytes;

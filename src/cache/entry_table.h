@@ -20,8 +20,9 @@ struct SpaceRequest {
   uint64_t job_number = 0;
   uint64_t size_bytes = 0;
   EntryPriority priority = EntryPriority::kLow;
-  bool is_spillable = false;  // Whether take_evicted_entries may return the entry.
-  bool is_mandatory = false;  // Whether any unreferenced entry is evicted, even if that cannot make enough room.
+  bool is_spillable = false;        // Whether take_evicted_entries may return the entry.
+  bool is_mandatory = false;        // Whether any unreferenced entry is evicted, even if that cannot make enough room.
+  bool evicts_running_jobs = true;  // Whether a job that holds more than the requester gives up entries.
 };
 
 struct EvictedEntry {

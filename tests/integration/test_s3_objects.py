@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.csv
 import pytest
 from deployment import Deployment, replace_input
+from pyarrow.fs import FileSelector
 from s3_fault_proxy import FaultHandler, run_fault_proxy
 from s3_servers import BUCKET, REQUESTS_PER_READ
 from support.jobs import create_job, create_table
@@ -306,12 +307,30 @@ def test_job_waits_for_missing_bucket(proxy, worker):
     assert json.loads(worker.wait_for_result(job_path))["row_count"] == 1200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S3 reads use memory outside the budget")
-def test_csv_job_stays_within_smallest_memory_limit(proxy, deployment):
+def upload_large_csv_job(proxy, deployment, is_compressed=False):
+    """Stores two objects with 91 MiB of text each."""
     job = deployment.generate_job("--format", "csv", "--files", 2, row_count=600_000, feature_count=20)
     for path in (deployment.directory / "loans600000/data").iterdir():
-        proxy.put_object(f"table/input/{path.name}", path.read_bytes())
-    job = replace_input(job, paths=JOB["input"]["paths"]) | {"tree": {"max_depth": 4}, "max_bins": 256}
+        if is_compressed:
+            proxy.put_object(f"table/input/{path.name}.gz", gzip.compress(path.read_bytes(), 1))
+        else:
+            proxy.put_object(f"table/input/{path.name}", path.read_bytes())
     deployment.thread_count = 4
+    return replace_input(job, paths=JOB["input"]["paths"]) | {"tree": {"max_depth": 4}, "max_bins": 256}
+
+
+def test_gzip_objects_beyond_cache_are_not_fetched_for_each_column(proxy, deployment):
+    job = upload_large_csv_job(proxy, deployment, is_compressed=True)
+    size_bytes = sum(file.size for file in proxy.file_system.get_file_info(FileSelector(f"{BUCKET}/table/input")))
+    deployment.memory_limit = "128MiB"
+    worker = deployment.start_worker("--disk-limit", "700MiB")
+    job_path = worker.submit_job(job)
+    worker.wait_for_result(job_path)
+    assert worker.request_document(f"{job_path}/report")["input_bytes_read"] / REQUESTS_PER_READ < 5 * size_bytes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S3 reads use memory outside the budget")
+def test_csv_job_stays_within_smallest_memory_limit(proxy, deployment):
+    job = upload_large_csv_job(proxy, deployment)
     with deployment.start_checked_worker(64, "--disk-limit", "700MiB") as worker:
         worker.run_job(job)

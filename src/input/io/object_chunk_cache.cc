@@ -31,7 +31,8 @@ SharedBuffer load_chunk(JobCache& cache, const FileReader& reader, uint64_t chun
   const std::lock_guard lock(mutexes[std::hash<std::string>()(key.name) % mutexes.size()]);
   if (SharedBuffer chunk = cache.find_buffer(key)) return chunk;
   const uint64_t size = std::min(kChunkBytes, reader.get_size() - chunk_offset);
-  if (!cache.can_keep_in_memory(size)) return nullptr;
+  // Buffers that another JobCache evicts are not spilled, so their job would compute them again for each read.
+  if (!cache.can_keep_in_memory(size, /*evicts_running_jobs=*/false)) return nullptr;
   std::optional<Reservation> reservation = cache.try_reserve(size);
   if (!reservation) return nullptr;
   Buffer buffer = cache.allocate_buffer(size);
