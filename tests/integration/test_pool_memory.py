@@ -92,9 +92,9 @@ def test_small_acceptor_passes_large_file_list_to_larger_worker(deployment, file
         assert get_row_count(small_worker, job_path) == 30_000
 
 
-def start_worker_without_directory(deployment, directory):
+def start_worker_without_directory(deployment, directory, *options):
     script = 'mount -t tmpfs none "$1"; shift; exec "$@"'
-    return deployment.start_worker(launcher=[*UNSHARE, "--mount", "sh", "-ec", script, "sh", directory])
+    return deployment.start_worker(*options, launcher=[*UNSHARE, "--mount", "sh", "-ec", script, "sh", directory])
 
 
 def test_job_waits_for_larger_holder_if_all_holders_of_file_list_are_too_small(deployment, file_directories):
@@ -105,6 +105,20 @@ def test_job_waits_for_larger_holder_if_all_holders_of_file_list_are_too_small(d
     time.sleep(5)
     deployment.memory_limit = large_limit
     assert deployment.start_worker().wait_for_outcome(job_path)["state"] == "succeeded"
+
+
+def test_job_of_small_holder_is_refused_if_no_larger_holder_starts(deployment, file_directories):
+    options = ["--failure-timeout", "1s"]
+    start_worker_without_directory(deployment, file_directories[0].parent, *options)
+    deployment.memory_limit = "64MiB"
+    holders = [deployment.start_worker(*options) for _ in range(2)]
+    job = create_file_job(file_directories[:4])
+    status = holders[0].wait_for_outcome(holders[0].submit_job(job))
+    assert status["state"] == "refused", status
+    assert "its files may need" in status["error"]
+    deployment.memory_limit = f"{parse_sufficient_limit(status['error'])}MiB"
+    deployment.start_worker(*options)
+    assert get_row_count(holders[0], holders[0].submit_job(job)) == 8000
 
 
 def test_worker_without_path_tries_all_holders_of_large_file_list(deployment, file_directories):
