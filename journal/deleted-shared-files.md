@@ -28,9 +28,10 @@ It is refused if no leased worker has the mount for the stall timeout, and one h
 **Fix.** The refusal needs an answer from each leased worker, and the stall timeout must have passed since the first report and the last lost lease.
 A job that waits for an answer is suspended, as for other unreachable rows.
 
-**Test.** `test_job_waits_for_only_worker_whose_mount_has_pinned_files`.
+**Tests.** `test_job_waits_for_only_worker_whose_mount_has_pinned_files`, and for the length of the wait
+`test_job_waits_20_failure_timeouts_after_loss_of_only_holder`.
 
-**Cost.** A deleted file is refused after 20 failure timeouts, 60 s by default. So `test_refuses_deleted_file_on_shared_path` sets a failure timeout of 0.5 s.
+**Cost.** A deleted file is refused after 20 failure timeouts, 60 s by default.
 
 ## The only worker with a file was absent for over 20 failure timeouts
 

@@ -52,10 +52,11 @@ def write_partitions(directory):
 
 
 @pytest.mark.parametrize("worker_count", [1, 3])
+@pytest.mark.parametrize("options", [FAST_TIMEOUTS, ()], ids=["fast_timeouts", "default_timeouts"])
 @pytest.mark.parametrize("change", ["delete_file", "replace_all_files", "delete_partition"])
-def test_refuses_deleted_file_on_shared_path(deployment, tmp_path, change, worker_count):
+def test_refuses_deleted_file_on_shared_path(deployment, tmp_path, change, options, worker_count):
     job, paths = write_partitions(tmp_path / "input")
-    worker, *_ = [deployment.start_worker(*FAST_TIMEOUTS) for _ in range(4)]
+    worker, *_ = [deployment.start_worker(*options) for _ in range(4)]
     job = pin_files(worker, job)
     if change == "delete_partition":
         shutil.rmtree(paths[3].parent)
@@ -156,8 +157,8 @@ def test_job_waits_for_mount_that_all_workers_lack(deployment, tmp_path, mount_p
     assert worker.wait_for_result(job_path) == worker.run_job(job)
 
 
-def start_machine(deployment, name):
-    return deployment.start_worker(launcher=["env", f"--chdir={deployment.directory / name}"])
+def start_machine(deployment, name, *options):
+    return deployment.start_worker(*options, launcher=["env", f"--chdir={deployment.directory / name}"])
 
 
 def pin_mounted_files(deployment):
@@ -194,6 +195,16 @@ def test_job_waits_for_only_worker_whose_mount_has_pinned_files(deployment, faul
         start_machine(deployment, "mounted")
     assert status["state"] not in FINAL_STATES, status
     assert worker.wait_for_result(job_path) == worker.run_job(job)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_job_waits_20_failure_timeouts_after_loss_of_only_holder(deployment, signal_number):
+    holder, _, mounted_job = pin_mounted_files(deployment)
+    worker = start_machine(deployment, "unmounted", *FAST_TIMEOUTS)
+    loss_time = time.monotonic()
+    holder.process.send_signal(signal_number)
+    status = worker.request_document(worker.submit_job(mounted_job) + "?wait_ms=9500")
+    assert status["state"] not in FINAL_STATES or time.monotonic() - loss_time >= 10, status
 
 
 @pytest.mark.parametrize(
