@@ -131,7 +131,6 @@ def test_resumes_job_with_index_key_of_release_0_3_0(tmp_path):
         wait_until(lambda: not old_entry.exists())
 
 
-@pytest.mark.xfail(strict=True, reason="an unconfirmed deletion delays the suspension to 40 failure timeouts")
 def test_job_on_deleted_file_is_suspended_after_20_failure_timeouts(tmp_path, other_program):
     with Deployment(tmp_path) as deployment:
         job = deployment.generate_job("--files", 2)

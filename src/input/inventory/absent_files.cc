@@ -80,7 +80,18 @@ bool is_deleted(const fs::path& absent_entry, const InputFile& file, const std::
          !find_status(absent_entry);
 }
 
+// std::filesystem::exists reports no error for ENOENT and ENOTDIR.
+bool is_io_error(const std::error_code& error) {
+  return error && error != std::errc::permission_denied && error != std::errc::operation_not_permitted &&
+         error != std::errc::too_many_symbolic_link_levels && error != std::errc::filename_too_long;
+}
+
 }  // namespace
+
+bool may_have_file(const std::string& path) {
+  std::error_code error;
+  return fs::exists(path, error) || is_io_error(error);
+}
 
 AbsentRows find_absent_rows(const Inventory& inventory, const RangeSet& rows) {
   AbsentRows absent;
@@ -93,7 +104,10 @@ AbsentRows find_absent_rows(const Inventory& inventory, const RangeSet& rows) {
     if (!file.uri.starts_with('/') || file_rows.empty() || rows.compute_intersection(RangeSet(file_rows)).empty())
       continue;
     const FileOperationScope scope(file.uri);
-    if (std::error_code error; fs::exists(file.uri, error)) continue;
+    std::error_code error;
+    const bool exists = fs::exists(file.uri, error);
+    if (exists || is_io_error(error)) absent.unconfirmed_rows.insert(file_rows);
+    if (exists) continue;
     absent.all_rows.insert(file_rows);
     // One deleted file suffices to refuse the job.
     const fs::path entry = find_absent_entry(file.uri);

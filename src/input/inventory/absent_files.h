@@ -13,7 +13,13 @@ struct AbsentRows {
   // newer file with the same extension. For a file in an absent partition directory, that applies to the directory's
   // parent.
   RangeSet deleted_rows;
+  // The rows of the checked files that exist, or whose absence is unconfirmed: see may_have_file.
+  RangeSet unconfirmed_rows;
 };
+
+// Returns whether `path` exists, or its lookup fails with an I/O error. A worker that is denied access lacks the file,
+// because that may be its permanent configuration. Blocks.
+bool may_have_file(const std::string& path);
 
 // Checks each file that has any of `rows`. Blocks.
 AbsentRows find_absent_rows(const Inventory& inventory, const RangeSet& rows);

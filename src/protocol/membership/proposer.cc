@@ -121,8 +121,10 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
 }
 
 void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
-  if (deletion_time_ && has_lost_lease(snapshot_, snapshot, workers_without_files_))
+  if (deletion_time_ && has_lost_lease(snapshot_, snapshot, workers_without_files_)) {
     deletion_time_ = state_.store_uptime;
+    is_refusal_delayed_ |= state_.input_outage.has_value();
+  }
   snapshot_ = snapshot;
   if (state_.plan) state_.memory_survey.record_plan(state_.plan->get_content());
   state_.memory_survey.record_pool_size(snapshot.leased_workers.size());
@@ -283,7 +285,8 @@ void Proposer::record_replies() {
   for (const auto& [incarnation, candidate] : poll_->get_replies()) {
     const wire::PollReply& reply = candidate.reply;
     state_.memory_survey.record_reply(incarnation, reply);
-    const bool is_offer = reply.status() == wire::PollReply::READY && !reply.is_faulty();
+    if (reply.may_have_files()) workers_without_files_.erase(incarnation);
+    const bool is_offer = reply.status() == wire::PollReply::READY && !reply.is_faulty() && !reply.may_have_files();
     if (is_offer || (reply.status() == wire::PollReply::BUSY && state_.memory_survey.is_too_small(incarnation))) {
       unresponsive_workers_.erase(incarnation);
     } else {
@@ -412,7 +415,7 @@ void Proposer::handle_unreachable_rows(const RangeSet& rows, const RangeSet& cha
       outage = {.start_time = state_.now, .start_epoch = state_.get_epoch()};
     outage->last_time = state_.now;
     // A suspension restarts the confirmation of a deletion, which takes at least `timeout` itself.
-    const bool is_refusal_expected = !changed_rows.empty() && !has_unresponsive_worker();
+    const bool is_refusal_expected = !changed_rows.empty() && !has_unresponsive_worker() && !is_refusal_delayed_;
     if (state_.now - outage->start_time > (is_refusal_expected ? 2 * timeout : timeout)) return suspend_job();
     if (changed_rows.empty() && is_early_suspension_due(*outage)) return suspend_job();
   }

@@ -62,6 +62,8 @@ class Proposer {
   void handle_store_failure();
   void handle_poll_reply(Incarnation sender, const wire::PollReply& reply);
   void handle_termination(Incarnation worker);
+  // Notes that one of the blocker's small_workers may have the file.
+  void handle_unconfirmed_deletion() { is_refusal_delayed_ = true; }
   // Forgets the earlier terminations of those workers that still hold a lease.
   void revoke_terminations(const std::vector<WorkerIdentity>& leased_workers);
 
@@ -92,7 +94,8 @@ class Proposer {
   void finish_poll();
   // Suspends the job once `rows` have been unreachable for the stall timeout, so that its members release their memory.
   void handle_unreachable_rows(const RangeSet& rows, const RangeSet& changed_rows);
-  // Returns whether a leased worker has not answered its last poll, or has declined it but not for its memory.
+  // Returns whether a leased worker has not answered its last poll, has declined it but not for its memory, or has
+  // replied with may_have_files.
   [[nodiscard]] bool has_unresponsive_worker() const;
   // A worker that has the files may be restarting, so this waits for the stall timeout after deletion_time_.
   [[nodiscard]] bool is_deletion_confirmed() const;
@@ -126,6 +129,7 @@ class Proposer {
   RangeSet changed_rows_;                        // Of all replies so far.
   // The store_uptime of the first changed_rows_, or of the later loss of a worker that may have had their files.
   std::optional<Seconds> deletion_time_;
+  bool is_refusal_delayed_ = false;              // The deletion will not be confirmed when the suspension is due.
   std::set<Incarnation> unresponsive_workers_;   // See has_unresponsive_worker.
   std::set<Incarnation> workers_without_files_;  // Lacked all of changed_rows_ in their last offer.
   PlanBlocker blocker_;

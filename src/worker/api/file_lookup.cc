@@ -1,9 +1,9 @@
 #include "worker/api/file_lookup.h"
 
 #include <atomic>
-#include <filesystem>
 
 #include "common/io_task_runner.h"
+#include "input/inventory/absent_files.h"
 #include "jobs/apply/output_timeout.h"
 #include "worker/api/handler.h"
 #include "worker/process/log.h"
@@ -17,13 +17,11 @@ constexpr std::chrono::seconds kFileLookupTimeout{5};
 HttpResponse look_up_file(const HttpRequest& request) {
   const auto parameter = request.query.find("path");
   if (parameter == request.query.end()) throw_refused("cannot look up a file: the query parameter path is missing");
-  const auto exists = std::make_shared<bool>();
+  const auto may_exist = std::make_shared<bool>();
   // The lookup blocks on a hung mount.
-  run_output_operation("lookup of " + parameter->second, kFileLookupTimeout, [exists, path = parameter->second] {
-    std::error_code error;
-    *exists = std::filesystem::exists(path, error);
-  });
-  return create_json_response({{"exists", *exists}});
+  run_output_operation("lookup of " + parameter->second, kFileLookupTimeout,
+                       [may_exist, path = parameter->second] { *may_exist = may_have_file(path); });
+  return create_json_response({{"may_exist", *may_exist}});
 }
 
 }  // namespace
@@ -36,7 +34,7 @@ bool is_file_absent_on_workers(const PeerClient& peer_client, const std::vector<
     if (!is_absent) return;
     try {
       const Bytes body = peer_client.send_request(workers[index], request, kFileLookupTimeout);
-      if (nlohmann::json::parse(body).at("exists").get<bool>()) is_absent = false;
+      if (nlohmann::json::parse(body).at("may_exist").get<bool>()) is_absent = false;
     } catch (const std::exception& error) {
       log_debug({}, "cannot look up a file on worker={}: {}", workers[index].api_address, error.what());
       is_absent = false;

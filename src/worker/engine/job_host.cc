@@ -271,8 +271,12 @@ bool JobHost::check_small_workers(const PlanBlocker& blocker) {
         const std::string path =
             loader.load_dataset(digest)->list_files(blocker.changed_rows.get_ranges().front()).at(0);
         const bool is_absent = is_file_absent_on_workers(peer_client, blocker.small_workers, path);
-        return [this, is_absent, schedule_lookup, workers = blocker.small_workers](Participant&) {
-          if (is_absent) workers_without_file_ = workers;
+        return [this, is_absent, schedule_lookup, workers = blocker.small_workers](Participant& participant) {
+          if (is_absent) {
+            workers_without_file_ = workers;
+          } else {
+            participant.handle_unconfirmed_deletion();
+          }
           schedule_lookup();
         };
       },
@@ -379,14 +383,15 @@ void JobHost::perform_action(const RequestAdmission& action) {
 
 void JobHost::answer_poll() {
   const auto create_reply = [this](const RangeSet& present_rows, const RangeSet& cached_rows,
-                                   const RangeSet& changed_rows = {}) -> Reply {
+                                   const RangeSet& changed_rows = {}, const RangeSet& unconfirmed_rows = {}) -> Reply {
     return [=, this](Participant& participant) {
       const std::optional<wire::Capacity> capacity = admission_.get_capacity();
       if (!capacity) return participant.handle_admission(std::nullopt);
       const RangeSet rows = present_rows.compute_difference(error_policy_.get_unreadable_rows());
       const RangeSet& avoided_rows = error_policy_.get_avoided_rows();
       participant.handle_admission(Admission{*capacity, rows.compute_difference(avoided_rows), cached_rows,
-                                             rows.compute_intersection(avoided_rows), changed_rows});
+                                             rows.compute_intersection(avoided_rows), changed_rows,
+                                             !unconfirmed_rows.compute_difference(rows).empty()});
     };
   };
   const RangeSet all_rows({0, polled_job_.row_count()});
@@ -416,7 +421,8 @@ void JobHost::answer_poll() {
         changed_rows.insert(absent.deleted_rows);
         const Reply reply = create_reply(
             rows.compute_difference(changed_rows).compute_difference(absent.all_rows.compute_intersection(polled_rows)),
-            searches_history ? history->find_assigned_rows(*dataset) : cached_rows, changed_rows);
+            searches_history ? history->find_assigned_rows(*dataset) : cached_rows, changed_rows,
+            absent.unconfirmed_rows.compute_intersection(polled_rows).compute_difference(changed_rows));
         return [this, reply, error = find_version_error(*dataset, assigned_rows.compute_difference(rows))](
                    Participant& participant) {
           error_policy_.record_file_check(error);
