@@ -14,6 +14,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const char* prefix : {"", "2024-02-29", "2024-02-29T23:59:59"}) {
     parse_timestamp(prefix + text);
     resembles_date(prefix + text);
+    resembles_timestamp(prefix + text);
     is_sortable_date(prefix + text);
   }
   std::ignore = TextOrderCheck(text.substr(0, size / 2)).is_misleading(text.substr(size / 2));

@@ -553,9 +553,80 @@ def test_accepts_placeholder_with_one_contacted_control_row(evaluate_rows):
     evaluate_rows(rows.assign(contact_date=DATES.dt.strftime("%Y-%m-%d").where(is_contacted, "9999-12-31")))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="this notation is not recognized as a date")
-def test_refuses_ramp_up_along_compact_dates_with_times(evaluate_rows):
-    test_refuses_ramp_up_along_times_that_are_not_iso_8601(evaluate_rows, "%Y%m%d %H:%M:%S", 900)
+@pytest.mark.parametrize(
+    "time_format",
+    [
+        "%Y%m%d %H:%M:%S",
+        "%Y%m%dT%H%M%S",
+        "%Y%m%dT%H%M%SZ",
+        "%Y%m%dT%H%M%S+0100",
+        "%Y%m%d_%H%M",
+        "%Y%m%d%H%M%SZ",
+        "%Y%m%d-%H:%M:%S.000",  # FIX
+        "%Y-%m-%d-%H.%M.%S.%f",  # Db2
+        "%Y-%m-%d_%H-%M-%S",
+        "%Y:%m:%d %H:%M:%S",  # Exif
+        "%Y-%m-%d %H:%M:%S Asia/Novosibirsk",
+        "%d-%^b-%y %I.%M.%S.%f %p",  # Oracle
+        "%d%^b%y:%H:%M:%S",  # SAS
+        "%a, %d %b %Y %H:%M:%S +0100",  # RFC 2822
+        "[%d/%b/%Y:%H:%M:%S +0000]",  # Apache
+        "%b %e %Y %l:%M%p",  # SQL Server
+        "%a %b %e %H:%M:%S %Y",  # asctime
+        "%a %b %d %H:%M:%S %Y PST",  # PostgreSQL
+        "%a %b %d %Y %H:%M:%S GMT+0100 (Central European Standard Time)",  # JavaScript
+        "%B %-d, %Y at %-I:%M %p",
+        "%Y\u5e74%-m\u6708%-d\u65e5 %H:%M",  # Excel in Chinese or Japanese
+    ],
+)
+@pytest.mark.parametrize(("name", "day_count"), [("contact_date", 900), ("time", 60), ("sent_at", 1)])
+def test_refuses_ramp_up_along_times_in_any_export_notation(evaluate_rows, time_format, name, day_count):
+    column = {name: create_times(day_count).dt.strftime(time_format)}
+    assert f'depends on column "{name}"' in evaluate_rows(create_ramp_up().assign(**column), exit_code=2)
+    evaluate_rows(create_rows(uplift=0.2).assign(**column))
+
+
+def test_refuses_ramp_up_along_compact_times_that_init_skips(evaluate_rows, monkeypatch, cluster, tmp_path):
+    column = {"zeitpunkt": create_times(900).dt.strftime("%Y%m%dT%H%M%S")}
+    evaluate_rows(create_rows(uplift=0.2).assign(**column))
+    options = ["--label=accepted", "--treatment=offer", "--control=0", *cluster.arguments]
+    job = json.loads(run_command("init", tmp_path / "data", *options).stdout)
+    assert job["treatment"].get("check_columns") == ["zeitpunkt"]
+    monkeypatch.setitem(JOB["treatment"], "check_columns", ["zeitpunkt"])
+    evaluate_rows(create_rows(uplift=0.2).assign(**column))
+    rows = create_rows(0.25 + 0.5 * ROW_INDICES / ROW_COUNT, 0.15 + 0.3 * ROW_INDICES / ROW_COUNT)
+    assert "treatment assignment depends on" in evaluate_rows(rows.assign(**column), exit_code=2)
+
+
+@pytest.mark.parametrize("name", ["batch", "antrag"])
+def test_refuses_ramp_up_along_daily_serial_number_that_resembles_a_time(evaluate_rows, name):
+    numbers = ROW_INDICES % 50
+    texts = [f"{DATES[0] + pd.Timedelta(days=index // 50):%Y%m%d}-{index % 50:04}" for index in ROW_INDICES]
+    rows = create_rows(0.1 + 0.016 * numbers, 0.1 + 0.008 * numbers).assign(**{name: texts})
+    assert f'depends on column "{name}"' in evaluate_rows(rows, exit_code=2)
+    evaluate_rows(create_rows(uplift=0.2).assign(**{name: texts}))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that week may have another allocation")
+def test_accepts_treated_rows_that_were_contacted_in_one_week(evaluate_rows):
+    rows = create_rows(uplift=0.4)
+    day_offsets = np.where(rows.offer, ROW_INDICES % 7, ROW_INDICES % 28)
+    evaluate_rows(rows.assign(contact_date=np.datetime64("2026-01-05") + day_offsets))
+
+
+MAY_BE_LATER_CONTACTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="delayed contacts are the same")
+
+
+@pytest.mark.parametrize("name", ["date", pytest.param("contact_date", marks=MAY_BE_LATER_CONTACTS)])
+def test_refuses_short_pilot_before_full_rollout(evaluate_rows, name):
+    is_late = ROW_INDICES >= ROW_COUNT // 5
+    rows = create_rows(np.where(is_late, 1, 0.5), np.where(is_late, 0.5, 0.2)).assign(**{name: DATES})
+    assert f'depends on column "{name}"' in evaluate_rows(rows, exit_code=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a text may also be an identifier or a pilot's date")
+def test_accepts_placeholder_among_compact_times(evaluate_rows):
+    test_accepts_placeholder_among_times_that_are_not_iso_8601(evaluate_rows, "%Y%m%d %H:%M:%S")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last number may be a batch")

@@ -23,6 +23,17 @@ std::vector<ColumnStatistics> read_statistics(const ResultEntries& decision,
   return columns;
 }
 
+// Returns nullopt unless `column` may_have_timestamps, and would be checked if they were ISO 8601.
+std::optional<InferredColumn> infer_timestamp_conversion(const ColumnStatistics& column, bool is_named) {
+  const bool is_assignment_date = column.has_assignment_date_name();
+  const bool precedes_treatment =
+      (is_assignment_date || column.precedes_treatment()) && !column.nearly_determines_label();
+  if ((!is_named && !precedes_treatment) || !column.may_have_timestamps()) return std::nullopt;
+  const std::optional<DateOrder> date_order = infer_date_order(column.text_examples);
+  if (!date_order) return std::nullopt;
+  return InferredColumn{.may_record_treatment = !is_assignment_date, .date_order = date_order};
+}
+
 [[noreturn]] void throw_dependent_rows(std::string_view finding, std::string_view remedy) {
   throw_refused(
       "cannot estimate uplift: {}, which share their treatment and have correlated labels, but every interval assumes "
@@ -99,10 +110,12 @@ void InferredChecks::apply_profile_decision(const ResultEntries& decision) {
         alternative.serial_run_index = -1;
       }
       if (alternative != allocation_check_.inferred_columns[column.name])
-        allocation_check_.alternative_conversions[column.name] = alternative;
+        allocation_check_.alternative_conversions.emplace(column.name, alternative);
       if (!precedes_treatment && !date_order && column.repetition.treatment_agreement == 0)
         numbering_columns_[column.name] = allocation_check_.inferred_columns[column.name];
     }
+    if (const std::optional<InferredColumn> conversion = infer_timestamp_conversion(column, is_named))
+      timestamp_columns_[column.name] = *conversion;
     if (!options_.has_independent_rows && (is_named || !column.may_record_offer()) && column.may_identify_units())
       possible_identifiers.push_back(std::move(column));
   }
@@ -124,11 +137,20 @@ void InferredChecks::apply_numbering_decision(const ResultEntries& decision) {
   for (const auto& [index, name] : decision) {
     std::erase(allocation_check_.column_names, name);
     allocation_check_.inferred_columns.erase(name);
+    allocation_check_.alternative_conversions.erase(name);
   }
 }
 
 std::unique_ptr<Step> InferredChecks::create_allocation_step(ProgressRange progress) const {
-  return allocation_check_.create_step(context_, progress);
+  ColumnCheck check = allocation_check_;
+  for (const auto& [name, conversion] : timestamp_columns_) {
+    if (check.inferred_columns.emplace(name, conversion).second) {
+      check.column_names.push_back(name);
+    } else {
+      check.alternative_conversions.emplace(name, conversion);
+    }
+  }
+  return check.create_step(context_, progress);
 }
 
 void InferredChecks::apply_allocation_decision(const ResultEntries& decision) const {

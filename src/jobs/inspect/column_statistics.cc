@@ -12,6 +12,7 @@
 #include "input/date_text.h"
 #include "input/digit_runs.h"
 #include "jobs/inspect/column_profile.h"
+#include "jobs/validation/date_order.h"
 #include "model/json_field.h"
 #include "model/text.h"
 
@@ -226,6 +227,12 @@ bool ColumnStatistics::has_dates() const {
   return has_day_numbers() || has_unix_times();
 }
 
+bool ColumnStatistics::may_have_timestamps() const {
+  if (text_count < number_count || has_dates() || is_named_identifier()) return false;
+  // 60% of the numbers in identifiers such as "20250106-0012" are valid times, so a majority does not suffice.
+  return std::cmp_greater(4 * std::ranges::count_if(text_examples, resembles_timestamp), 3 * text_examples.size());
+}
+
 // Seconds and milliseconds are too small to tell from quantities, so they become features and are checked as such.
 bool ColumnStatistics::has_unix_times() const {
   constexpr double kUnixEpochDayNumber = 25569;
@@ -371,17 +378,19 @@ bool ColumnStatistics::precedes_treatment() const {
   return time_pattern.matches_name(name) || attribute_pattern.matches_name(name) || has_assignment_dates();
 }
 
-bool ColumnStatistics::has_assignment_dates() const {
+bool ColumnStatistics::has_assignment_dates() const { return has_dates() && has_assignment_date_name(); }
+
+bool ColumnStatistics::has_assignment_date_name() const {
   static const NamePattern pattern(
       "^ ((assign(ed|ment)?|randomi[sz](ed|ation)|enroll?(ed|ment)|application|sign ?up|creat(ed|ion)) ?)?"
       "(date|date ?time|time|timestamp|ts|dt|ds|at|on|day|week|month)( utc)? $");
-  return has_dates() && pattern.matches_name(name);
+  return pattern.matches_name(name);
 }
 
 bool ColumnStatistics::nearly_determines_label() const { return label_accuracy_percent >= kMinLeakageAccuracyPercent; }
 
 bool ColumnStatistics::may_confound() const {
-  return (has_protected_name(name) || has_dates()) && !nearly_determines_label();
+  return (has_protected_name(name) || has_dates() || may_have_timestamps()) && !nearly_determines_label();
 }
 
 std::string ColumnStatistics::find_defect(uint64_t row_count) const {

@@ -43,6 +43,8 @@ struct ColumnStatistics {
   [[nodiscard]] bool is_categorical() const;
 
   [[nodiscard]] bool has_dates() const;
+  // Returns whether the texts match resembles_timestamp although has_dates is false. They may also be identifiers.
+  [[nodiscard]] bool may_have_timestamps() const;
   // Returns whether the name is that of an identifier or a serial number.
   [[nodiscard]] bool is_named_identifier() const;
   // Returns whether fractions or the name rule out an identifier.
@@ -73,6 +75,8 @@ struct ColumnStatistics {
   [[nodiscard]] bool precedes_treatment() const;
   // Returns whether the column holds dates, and its name also rules out that only some treatments have a real one.
   [[nodiscard]] bool has_assignment_dates() const;
+  // The condition of has_assignment_dates on the name.
+  [[nodiscard]] bool has_assignment_date_name() const;
 
   // Returns why the column cannot be a feature, or the empty string.
   [[nodiscard]] std::string find_defect(uint64_t row_count) const;

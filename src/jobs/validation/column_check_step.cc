@@ -95,8 +95,8 @@ class ColumnCheckStep final : public Step {
       tiles_.push_back({.column_index = index});
       if (!check_.inferred_columns.contains(name)) continue;
       tiles_.back().inferred_column = check_.inferred_columns.at(name);
-      if (check_.alternative_conversions.contains(name))
-        tiles_.push_back({index, check_.alternative_conversions.at(name)});
+      const auto [begin, end] = check_.alternative_conversions.equal_range(name);
+      for (auto entry = begin; entry != end; ++entry) tiles_.push_back({index, entry->second});
     }
     ByteWriter writer;
     writer.write_string(compute_class_rules_digest(context));
@@ -168,9 +168,8 @@ class ColumnCheckStep final : public Step {
   [[nodiscard]] std::string describe_key_conversion(uint32_t tile_index) const {
     const std::optional<InferredColumn>& column = tiles_[tile_index].inferred_column;
     if (!column) return "named";
-    if (column->date_order) return fmt::format("date{}", fmt::underlying(*column->date_order));
-    const std::optional<int> run_index = column->serial_run_index;
-    return run_index ? std::to_string(*run_index) : "inferred";
+    if (column->serial_run_index) return std::to_string(*column->serial_run_index);
+    return column->date_order ? fmt::format("date{}", fmt::underlying(*column->date_order)) : "inferred";
   }
 
   [[nodiscard]] CacheKey get_cache_key(uint32_t tile_index, RowRange shard) const {

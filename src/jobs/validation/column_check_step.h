@@ -30,8 +30,8 @@ struct ColumnCheck {
   std::vector<std::string> column_names;
   std::vector<std::optional<std::string>> strata;  // Of all rows, in byte order. One nullopt without treatment.strata.
   std::map<std::string, InferredColumn> inferred_columns;  // Some of column_names.
-  // Other key conversions of some of inferred_columns. Either conversion can refuse the rows.
-  std::map<std::string, InferredColumn> alternative_conversions;
+  // Other key conversions of some of inferred_columns. Any conversion can refuse the rows.
+  std::multimap<std::string, InferredColumn> alternative_conversions;
   // Optional. Reduces the bins of a column, whose counters are by stratum and class, to an entry of the decision.
   std::function<Bytes(std::span<const KeyBin>)> summarize_column;
 

@@ -4,10 +4,12 @@
 #include <array>
 #include <charconv>
 #include <chrono>
+#include <regex>
 #include <vector>
 
 #include "input/date_text.h"
 #include "input/digit_runs.h"
+#include "model/text.h"
 
 namespace exactsplit {
 namespace {
@@ -37,17 +39,37 @@ unsigned parse_field(std::string_view digits) {
 
 }  // namespace
 
+bool resembles_timestamp(std::string_view text) {
+  // Applied in this order, they convert a notation to one of resembles_date.
+  static const std::array<std::pair<std::regex, const char*>, 5> replacements = {{
+      {std::regex(R"(^\[| \(.*)"), ""},  // The bracket of a web server's log, and JavaScript's name of the time zone.
+      {std::regex(" +"), " "},
+      {std::regex(R"(^(\d{4})年(\d\d?)月(\d\d?)日 ?)"), "$1-$2-$3 "},
+      {std::regex(R"((\d),? \D{1,8}(\d\d?:\d\d))"), "$1 $2"},  // A word before the time, such as "at".
+      {std::regex(R"(^(\d{4})([-._:]?)(\d\d)\2(\d\d)[-_T: ]?(?:[01]\d|2[0-3]|\d(?=:))[-._:]?[0-5]\d)"
+                  R"((?:[-._:]?[0-5]\d(?:[.,_]?\d{3}|[.,]\d+)?)?(?:[-+]\d\d:?(?:\d\d)?|Z|UTC|[AP]M| .*)?$)"),
+       "$1-$3-$4"},
+  }};
+  constexpr size_t kMaxTimestampBytes = 128;  // Bounds the recursion of std::regex.
+  std::string converted_text(text.substr(0, kMaxTimestampBytes));
+  for (const auto& [pattern, format] : replacements)
+    converted_text = std::regex_replace(converted_text, pattern, format);
+  return resembles_date(trim_text(converted_text));
+}
+
 std::optional<Timestamp> parse_date_hour(std::string_view text, DateOrder order) {
-  unsigned month = find_named_month(text);
-  const auto take_field = [&text] {
-    const std::string_view digits = find_digit_run(text, 0);
+  unsigned month = find_named_month(text.substr(0, text.find(':')));  // A time zone may be "Asia/Novosibirsk".
+  const bool is_compact = month == 0 && find_digit_run(text, 0).size() >= std::string_view("YYYYMMDD").size();
+  const auto take_field = [&text, is_compact](size_t compact_digit_count = 2) {
+    const std::string_view digits = find_digit_run(text, 0).substr(0, is_compact ? compact_digit_count : text.size());
     text = {digits.end(), text.end()};
     return digits;
   };
-  const std::string_view first_field = take_field();
+  const std::string_view first_field = take_field(4);
   const std::string_view middle_field = month == 0 ? take_field() : "";
-  // In "Mon Jan 06 09:30:00 2025", the time precedes the year.
-  const std::string_view last_word = text.substr(text.rfind(' ') + 1);
+  // In "Mon Jan 06 09:30:00 2025 PST", the time precedes the year.
+  const std::string_view words(text.begin(), find_digit_run(text, -1).end());
+  const std::string_view last_word = words.substr(words.rfind(' ') + 1);
   const bool ends_with_year = month != 0 && last_word.size() == 4 && find_digit_run(last_word, 0) == last_word;
   const std::string_view last_field =
       ends_with_year && text.find(':') != std::string_view::npos ? last_word : take_field();
@@ -63,7 +85,7 @@ std::optional<Timestamp> parse_date_hour(std::string_view text, DateOrder order)
   }
   if (year == 0 || month > 12 || day > 31) return std::nullopt;
   const std::chrono::year_month_day date = std::chrono::year(year) / std::chrono::month(month) / std::chrono::day(day);
-  unsigned hour = parse_field(take_field());
+  unsigned hour = parse_field(take_field().substr(0, 2));
   if (!date.ok() || hour > 24) return std::nullopt;
   if (hour == 12 && contains_word(text, "am")) hour = 0;
   if (hour < 12 && contains_word(text, "pm")) hour += 12;
