@@ -26,6 +26,11 @@ A fourth found them refused if the label `yes` needs the last checkbox, or a che
 That is open (`-k many_distinct`). A fix took a text for a value if 16 distinct header-like records shared it. It was undone, because another tester
 showed that `apply` then counted 16 varying headers as rows (`varying_second_headers_are_rows`).
 
+Two more fixes were tried, and dropped because headers in the existing tests became rows. Allowing a checkbox two unchecked values fixed one
+of the two open cases, and passed `key,choice,email,sms,phone,post,No,accepted`. Not requiring another column's value fixed neither, and passed `key,email,sms,phone,post,y`.
+No rule is right for all such files. Below `id,email,sms,phone,post,accepted`, the record `L4,email,sms,phone,post,yes` is a row if its customer
+checked every box, and a header if a second export renamed the first and the last column. If only such records have `yes`, no row shows that it is a value.
+
 **Limit.** A header that shares at most half of its names with the first equals a row of text.
 
 **Test.** `test_csv_structure.py`, also with valid rows whose values are column names.

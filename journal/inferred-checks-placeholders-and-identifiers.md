@@ -116,7 +116,7 @@ and some but not all of the control, may now need `--exclude`.
 **Comparison.** Of 204 confounded tables with various serial numbers and date formats, 150 are refused. The program before those rules also certifies the other 54.
 26 of them have dates that are not ISO 8601, with few rows for each value. Such dates are [now parsed](ramp-up-along-text-dates.md).
 
-**Also open**, with tests that are expected to fail. No fix was tried. An independent tester found the first.
+**Also open**, with tests that are expected to fail. [The rows cannot decide them](inferred-checks-ambiguous-inputs.md). An independent tester found the first.
 
 | Find | Cause | Test |
 |---|---|---|

@@ -18,7 +18,7 @@ Another tester showed the cost: randomized rows are refused if the treated rows'
 
 The last number of a named identifier is now checked whatever its length, as in `C104233-07` (`short_last_number_unchecked`).
 That tester showed that randomized rows are now refused if the number counts an outcome, such as loans. The rows do not tell that from a batch,
-and the wrong answer was worse, so the check stays. This case and the notation `20250106 09:30:00` have tests that are expected to fail.
+and the wrong answer was worse, so the check stays. This case has a test that is expected to fail. The notation `20250106 09:30:00` was [fixed later](ramp-up-along-compact-times.md).
 
 **Tests.** `tests/integration/test_inferred_checks.py -k "iso_8601 or alternates or batch_number or ends_with"`.
 None of the 420 randomized files of `EXACTSPLIT_SEED_COUNT=30` is refused.
