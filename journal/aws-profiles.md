@@ -29,3 +29,7 @@ Test: `test_services_section_after_line_with_brackets_overrides_general_endpoint
 
 An independent tester found that this parser ignored an `endpoint_url` under the profile's own `s3 =`, which the SDK had read (`aws_nested_endpoint_ignored`).
 It applies again (`test_uses_endpoint_of_profile`).
+
+An independent tester found misindented profiles whose endpoint 0.4.1 had read, and this parser lost, so requests went to the default endpoint.
+A `services` section now ignores indentation, an empty setting such as `cli_pager =` nests nothing, and any setting under `s3` or `s3api` is a fallback.
+`NAME: VALUE` is read too. An `endpoint_url` under another service, which 0.4.1 used for S3, stays ignored. Test: `test_uses_endpoint_of_irregular_profile`.

@@ -40,6 +40,12 @@ std::string parse_section_name(const std::string& line) {
   return fmt::format("{} {}", name.substr(0, space_index), trim_whitespace(name.substr(space_index)));
 }
 
+// Returns whether `name` is a common setting that may be empty, and that has no nested settings.
+bool is_scalar_setting(const std::string& name) {
+  return name == "region" || name == "output" || name == "ca_bundle" || name.starts_with("aws_") ||
+         name.starts_with("cli_");
+}
+
 }  // namespace
 
 AwsProfileFile::AwsProfileFile(bool is_config_file)
@@ -58,13 +64,15 @@ AwsProfileFile::AwsProfileFile(bool is_config_file)
       if (is_config_file && section == "default") section = "profile default";
       has_profile_ |= section == profile_section_;
       parent_name.clear();
-    } else if (const size_t separator_index = line.find('='); separator_index != std::string::npos) {
+    } else if (const size_t separator_index = line.find_first_of("=:"); separator_index != std::string::npos) {
       std::string name = StringUtils::ToLower(trim_whitespace(line.substr(0, separator_index)).c_str());
       std::string value = trim_whitespace(line.substr(separator_index + 1));
-      if (!parent_name.empty() && indent > parent_indent) {
+      // A services section has only nested settings, so the SDK ignores its indentation.
+      const bool is_nested = section.starts_with("services ") ? !value.empty() : indent > parent_indent;
+      if (!parent_name.empty() && is_nested) {
         name = fmt::format("{}.{}", parent_name, name);
       } else {
-        parent_name = value.empty() ? name : "";
+        parent_name = value.empty() && !is_scalar_setting(name) ? name : "";
         parent_indent = indent;
       }
       values_[{section, name}] = std::move(value);
@@ -73,7 +81,10 @@ AwsProfileFile::AwsProfileFile(bool is_config_file)
 }
 
 std::string AwsProfileFile::get_value(const std::string& name) const {
-  return get_section_value(profile_section_, name);
+  for (const char* prefix : {"", "s3.", "s3api."}) {
+    if (std::string value = get_section_value(profile_section_, prefix + name); !value.empty()) return value;
+  }
+  return "";
 }
 
 std::string AwsProfileFile::get_s3_endpoint() const {

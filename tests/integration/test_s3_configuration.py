@@ -148,6 +148,23 @@ def test_uses_endpoint_of_profile(tmp_path, previous_line, setting, expected_pat
     assert f" {expected_path}" in messages
 
 
+@pytest.mark.parametrize(
+    "setting",
+    [
+        "cli_pager =\n  endpoint_url = {url}",
+        "s3api =\n  endpoint_url = {url}",
+        "s3 =\n  services = a\n[services a]\ns3 =\n  endpoint_url = {url}",
+        "services = a\n[services a]\ns3 =\nendpoint_url = {url}\nsts =\nendpoint_url = {url}/sts",
+        "services = a\n[services a]\nsts =\n  endpoint_url = {url}/sts\n  s3 =\n    endpoint_url = {url}",
+        "endpoint_url = {url}\nsts =\n  endpoint_url = {url}/sts",
+        "endpoint_url: {url}",
+    ],
+)
+def test_uses_endpoint_of_irregular_profile(tmp_path, setting):
+    config_text = f"[default]\nregion = us-east-1\n{setting.format(url='http://localhost:9000')}\n"
+    assert f" /{BUCKET}/store/" in log_profile_requests(tmp_path, config_text)
+
+
 def test_uses_region_after_line_with_brackets(tmp_path):
     (tmp_path / "keys").write_text(PROFILE_TEXT)
     settings = "credential_process = true 'roles[0]'\nregion = eu-west-3\nendpoint_url = http://localhost:9000"
