@@ -133,6 +133,15 @@ def test_stored_number_equals_any_spelling(cluster, tmp_path, cells, value, oper
     assert cluster.compute_policy(job_path) == run_reference(job_path)
 
 
+def test_int96_timestamp_may_be_outside_the_range_of_nanoseconds(cluster, tmp_path):
+    cells = [datetime(1, 1, 2), datetime(2024, 1, 1), datetime(9999, 12, 31)]
+    job_path = write_cell_job(tmp_path, cells, ">", "2023-07-01")
+    for path in (tmp_path / "data").iterdir():
+        pyarrow.parquet.write_table(pyarrow.parquet.read_table(path), path, use_deprecated_int96_timestamps=True)
+    assert list_kept_cells(cluster, job_path) == [1, 2]
+    assert cluster.compute_policy(job_path) == run_reference(job_path)
+
+
 @pytest.mark.parametrize(
     ("cell", "value", "options"),
     [("1.50", "1.5", {}), ("1.5", "1.50", {}), ("TRUE", "1", {}), ("1,5", "1.5", {"decimal_separator": ","})],

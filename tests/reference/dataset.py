@@ -61,7 +61,7 @@ def read_tables(paths: list[Path], column_names: list[str]) -> list[pa.Table]:
             CSV_METADATA
         )
         if file.name.lower().endswith((".csv", ".csv.gz"))
-        else pyarrow.parquet.ParquetFile(file).read(column_names)
+        else pyarrow.parquet.ParquetFile(file, coerce_int96_timestamp_unit="us").read(column_names)
         for file in files
     ]
 
