@@ -9,3 +9,6 @@ Found by an independent tester of the input and client fixes (`python_second_cal
 **Fix.** Only another status counts as contact.
 
 **Test.** `test_clients_refuse_if_all_addresses_have_other_credentials`.
+
+An independent tester also found that the error for wrong credentials beside a paused worker said only "timed out". It now names the addresses that
+answered 401, as the command line does. Test: `test_python_error_names_other_credentials_beside_paused_worker`.

@@ -52,9 +52,7 @@ class Transport:
                 try:
                     return self._send_request(path, body, response_timeout)
                 except (OSError, http.client.HTTPException, UnavailableError) as error:
-                    failure = UnavailableError(
-                        "the cluster is unavailable: {}:{}: {}".format(*self._addresses[0], error)
-                    )
+                    failure = UnavailableError(self._describe_failure(error))
                     if isinstance(error, TimeoutError):
                         response_timeout = min(2 * response_timeout, MAX_RESPONSE_TIMEOUT)
                 self._addresses.rotate(-1)
@@ -90,6 +88,11 @@ class Transport:
             if os.path.isdir(entry["path"]) and _is_host_of_this_machine(entry["host"])
         }
         return paths, {entry["inode"] for entry in records if "inode" in entry}
+
+    def _describe_failure(self, error: Exception) -> str:
+        message = "the cluster is unavailable: {}:{}: {}".format(*self._addresses[0], error)
+        addresses = ", ".join(f"{host}:{port}" for host, port in sorted(self._unauthorized_addresses))
+        return f"{message}; other credentials are expected at {addresses}" if addresses else message
 
     def _send_request(self, path: str, body: Any, timeout: float) -> bytes:
         headers = {"Authorization": f"Bearer {self._credentials.token}", "Content-Type": "application/json"}

@@ -86,6 +86,17 @@ def test_clients_refuse_if_all_addresses_have_other_credentials(deployment, fore
             client.list_jobs()
 
 
+def test_python_error_names_other_credentials_beside_paused_worker(deployment, foreign_worker):
+    worker = deployment.start_worker()
+    client = exactsplit.Client(
+        [foreign_worker.address, worker.address], credentials=deployment.credentials_path, timeout=2.5
+    )
+    worker.process.send_signal(signal.SIGSTOP)
+    with pytest.raises(exactsplit.UnavailableError, match=f"credentials are expected at {foreign_worker.address}"):
+        client.list_jobs()
+    worker.process.send_signal(signal.SIGCONT)
+
+
 def test_python_client_switches_if_another_cluster_takes_the_port(deployment, tmp_path):
     address = f"{PUBLIC_HOST}:{next(PORTS)}"
     stopped_worker, worker = deployment.start_worker("--listen", address), deployment.start_worker()
