@@ -61,6 +61,12 @@ and `test_refuses_fixed_split_with_other_spelling_of_an_interval`. A job that na
 (`earlier_policy_refuses_missing_interval`, from an independent tester). Respelling in the client would silently misroute a policy trained on a file,
 where the entry matched no cell. `test_earlier_policy_with_missing_interval_routes_its_training_rows` is expected to fail, and passes with the listed texts.
 
+**Open.** With reader version 3, the client removes `.0` from a DataFrame's bounds, as 0.4.1 did. With `--distinct-spellings` and `--allow-drift`, that policy
+takes `(0.0, 9.0]` in the DataFrame's CSV file for another category (from an independent tester). The DataFrame itself is routed as in training, or refused.
+No router can do better: the policy equals that of a file with only `(0, 9]`, for which the option demands this result
+(`test_earlier_policy_does_not_show_whether_its_intervals_had_mixed_bounds`). Refusing to train would end the replay of 0.4.1's results, and repair no existing policy.
+One case of `test_earlier_policy_with_distinct_spellings_routes_mixed_bounds_as_in_training` is expected to fail.
+
 **Tried and undone.** All spellings shared one bin, and a policy that split on an interval had a new key, which routing and SQL followed. That
 removed this refusal and the one of `compare_policies`. But it changed the digest of every correct policy on a `pd.cut` column, added a key to a
 released format, and silently merged texts such as `(v2.0)` and `(v2)`. Two refusals that name their cause are the smaller harm.

@@ -173,6 +173,39 @@ def test_reader_version_3_keeps_its_spelling_of_intervals(interval_frames):
 
 
 @pytest.mark.parametrize(
+    "uses_csv_texts",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the policy equals that of rows with one spelling"
+            ),
+        ),
+    ],
+)
+def test_earlier_policy_with_distinct_spellings_routes_mixed_bounds_as_in_training(interval_frames, uses_csv_texts):
+    rows = pd.concat([frame.astype({"channel": object}) for frame in interval_frames])
+    members = {"features": ["channel"], "input": {"reader_version": 3}}
+    policy = train_policy(rows, **members)
+    if uses_csv_texts:
+        rows = rows.assign(channel=list(map(str, rows.channel)))
+    try:
+        decisions = compute_decisions(policy, rows, "--distinct-spellings", "--allow-drift")
+    except RefusedError as error:
+        assert "is spelled both" in str(error)
+    else:
+        assert decisions.leaf.value_counts().to_dict() == policy.leaves.groupby("leaf").row_count.sum().to_dict()
+
+
+def test_earlier_policy_does_not_show_whether_its_intervals_had_mixed_bounds(interval_frames):
+    members = {"features": ["channel"], "input": {"reader_version": 3}}
+    mixed_rows = pd.concat([frame.astype({"channel": object}) for frame in interval_frames])
+    text_rows = pd.concat([interval_frames[0].astype({"channel": str})] * 2)
+    assert train_policy(mixed_rows, **members) == train_policy(text_rows, **members)
+
+
+@pytest.mark.parametrize(
     "uses_texts",
     [
         True,
