@@ -26,9 +26,13 @@ every footer, and refused a view that replaces the column. The optimized plan sh
 **Cost.** Each query needs DuckDB's JSON extension, as those with categories did, and reads one footer again. On 4.8 million rows, three runs took
 0.37 to 0.40 s with the check, and 0.37 to 0.43 s without.
 
-**Open.** After `CREATE TABLE AS`, the table equals one with valid float64 values that need other decisions, so no query can be right for both.
-`test_sql_reads_copied_or_renamed_wide_decimal` is expected to fail. The check also misses a view that renames the column:
-checking all names would refuse a join on a wide key. Refusing the type in `apply` would only take away the one right result.
+A view may rename the column. If its optimized plan has only scans, projections, filters, limits and unions, each column that a scan yields
+feeds the policy or the view's filter, so the check ignores names. With other operators that would refuse a wide key, as of a join.
+
+**Open.** After `CREATE TABLE AS`, the `decimal(40, 2)` 1.25 and the float64 that DuckDB reads for it give equal tables, but are on different sides
+of the threshold 2, so no query can be right for both. A column that is renamed in a view with a join, a sort or an aggregate is missed too.
+Tracing it through the plan's column indices was not tried. Two cases of `test_sql_fails_for_copied_or_renamed_wide_decimal` are expected to fail.
+Refusing the type in `apply` would only take away the one right result.
 
 An independent tester found views whose optimized plan DuckDB cannot serialize (`sql_wide_decimal_unchecked_in_view`). The check now uses the unoptimized plan
 for them. That covers `ORDER BY` with `LIMIT`, where it also fails if the view replaces the column. With a scan of CSV or a DataFrame, neither plan can be serialized,

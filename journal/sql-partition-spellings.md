@@ -10,12 +10,19 @@
 **Fix.** The query fails for a stratum that is unknown only by its spelling, unless exported with `--distinct-spellings`.
 `==` and `!=` fail for a cell that has `+` for the spaces inside their operand.
 
-**Open.** `A+` may encode `"A "`, but failing for it would refuse ordinary grades. So a split misses a directory with a leading or trailing `+`,
-unless the batch is large enough for the check of absent categories. So do orderings, and operands without a space. `hive_partitioning=false` avoids all of them.
+`A+` may encode `"A "`, but failing for that cell would refuse ordinary grades, and a policy does not list all its categories. So the query
+[inspects its plan](sql-number-syntax.md) instead. It reads the footers of the files that have `+` in a used column's directory, and fails if
+the statistics show a space in its place, or if the stored column has none. That also covers orderings, `missing_values` and `--distinct-spellings`.
 
-**Test.** `test_sql_fails_for_partition_spelling_of_stratum` and `test_sql_filter_fails_for_iceberg_directory_of_its_operand`, with one case that is expected to fail.
+**Open.** After `CREATE TABLE AS`, two inputs are equal but need different decisions: the copies of `grade=A+/0.parquet` with the stored cell `"A "`,
+and with `"A+"`, both hold only `A+`. `apply` reads the first as `A`. A view that is joined with CSV, JSON or a DataFrame has no plan to inspect.
+There only the checks of cells and of absent categories remain. `hive_partitioning=false` avoids both.
 
-**Cost.** Longer SQL. Its speed was not measured.
+**Test.** `test_sql_fails_for_partition_spelling_of_stratum`, `test_sql_filter_fails_for_iceberg_directory_of_its_operand`, `test_sql_accepts_directory_with_plus_sign`
+and `test_sql_split_fails_for_iceberg_directory_with_space`, whose copied table is expected to fail.
+
+**Cost.** Longer SQL. On 3,000 files of one row, single runs took 0.63 s instead of 0.51 to 0.55 s, with or without `+` in their directories.
+The query also fails if no decision depends on the misread cell.
 
 **Regression.** A second tester's plain file had both `spring sale` and `spring+sale`, so no export could filter it (`sql_plus_value_fails`). A query cannot tell
 that from a directory, so it still fails by default, but `--distinct-spellings` omits the check, as the error says. The check also precedes the

@@ -14,8 +14,8 @@
 #include "model/null_tokens.h"
 #include "render/output_columns.h"
 #include "render/sql_category_check.h"
-#include "render/sql_decimal_check.h"
 #include "render/sql_filter.h"
+#include "render/sql_scan_check.h"
 #include "render/sql_values.h"
 
 namespace exactsplit {
@@ -66,7 +66,7 @@ constexpr std::string_view kQueryFormat = R"(WITH exactsplit_filter_values AS (
 {decisions}    r.* EXCLUDE ({derived_columns})
   FROM exactsplit_routed_rows AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf{stratum_match}{check}
 )
-SELECT * FROM exactsplit_decisions{decimal_check}
+SELECT * FROM exactsplit_decisions{scan_check}
 )";
 
 // Moves each row of a split node to its child.
@@ -162,8 +162,8 @@ class QueryBuilder {
       table_parts.push_back(quote_sql_identifier({part.begin(), part.end()}));
     if (table_parts.empty()) throw_refused("cannot export SQL: the table name is empty");
     const std::string quoted_table = fmt::to_string(fmt::join(table_parts, "."));
-    const std::string decimal_check =
-        source_columns_.empty() ? "" : "\nWHERE " + format_sql_decimal_check(quoted_table, source_columns_);
+    const std::string scan_check =
+        source_columns_.empty() ? "" : "\nWHERE " + format_sql_scan_check(quoted_table, source_columns_);
     std::string derived_columns = "exactsplit_leaf, exactsplit_is_kept";
     const auto add_columns = [&derived_columns](const std::map<std::string, std::string>& expressions_by_name) {
       std::string text;
@@ -180,7 +180,7 @@ class QueryBuilder {
     return fmt::format(
         kQueryFormat, fmt::arg("filter_conversions", filter_conversions), fmt::arg("conversions", conversions),
         fmt::arg("folded_spellings", folded_spellings), fmt::arg("spelling_aliases", spelling_aliases),
-        fmt::arg("table", quoted_table), fmt::arg("decimal_check", decimal_check), fmt::arg("tree", tree_),
+        fmt::arg("table", quoted_table), fmt::arg("scan_check", scan_check), fmt::arg("tree", tree_),
         fmt::arg("joined_levels", fmt::join(joined_levels_, "")), fmt::arg("joined_level_count", joined_levels_.size()),
         fmt::arg("filter", filter_), fmt::arg("leaf_columns", get_key_columns() + leaf_columns_),
         fmt::arg("stratum_match", format_stratum_match("l")),

@@ -7,6 +7,7 @@ from decimal import Decimal
 import duckdb
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from random_jobs import convert_column, create_random_job, create_random_table
 from support.jobs import CRITERIA, create_job, create_table, write_job
@@ -284,20 +285,7 @@ def test_sql_fails_for_partition_spelling_of_stratum(cluster, tmp_path, stratum,
     assert Counter(row["stratum"] for row in rows) == {"36": 600, None: 600}
 
 
-@pytest.mark.parametrize(
-    "text",
-    [
-        "36 months",
-        " 36 months",
-        "(0, 5]",
-        pytest.param(
-            "A ",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="a query cannot tell it from the grade A+"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("text", ["36 months", " 36 months", "(0, 5]", "A "])
 def test_sql_filter_fails_for_iceberg_directory_of_its_operand(cluster, tmp_path, text):
     job = create_job(input={"filter": [{"column": "term", "op": "!=", "value": text.strip()}]})
     policy_text = cluster.compute_policy(
@@ -311,6 +299,58 @@ def test_sql_filter_fails_for_iceberg_directory_of_its_operand(cluster, tmp_path
         connection.read_parquet(str(directory / "data/*"), hive_partitioning=True).create_view("input")
         with pytest.raises(duckdb.Error, match="cannot be compared"):
             connection.sql(query).fetchall()
+
+
+@pytest.fixture(scope="module")
+def grade_query(cluster, tmp_path_factory):
+    """Rows with the channel A go to leaf 2, and the others to leaf 3."""
+    directory = tmp_path_factory.mktemp("policy")
+    split = {"node": 1, "feature": "channel", "category": "A", "missing": "right"}
+    job = create_job(features=["channel"], tree={"max_depth": 1, "fixed_splits": [split]})
+    job_path = write_job(directory, job, [create_table(channel=["A", "A+", "B"] * 400)])
+    (directory / "policy.json").write_text(cluster.compute_policy(job_path))
+    return run_command("export", directory / "policy.json", "--sql").stdout
+
+
+def query_grade_partition(directory, query, partition, columns, statement):
+    """`statement` creates `input` from a file with `columns` in the directory `partition`, and one with the grade B."""
+    for name, members in [(partition, columns), ("channel=B", {key: ["B"] for key in columns})]:
+        (directory / "it's" / name).mkdir(parents=True)
+        pq.write_table(pa.table({"x": [0.5]} | members), directory / "it's" / name / "0.parquet")
+    with duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2}) as connection:
+        connection.sql(statement.format(files=f"'{directory}/it''s/*/*.parquet'"))
+        return sorted(connection.sql(query).to_arrow_table()["leaf"].to_pylist())
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE VIEW input AS FROM read_parquet({files})",
+        "CREATE VIEW input AS FROM read_parquet({files}, union_by_name=true) ORDER BY x LIMIT 2",
+        pytest.param(
+            "CREATE TABLE input AS FROM read_parquet({files})",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals a table with A+"),
+        ),
+    ],
+)
+def test_sql_split_fails_for_iceberg_directory_with_space(tmp_path, grade_query, statement):
+    with pytest.raises(duckdb.Error, match="column channel cannot be compared.*hive_partitioning=false"):
+        query_grade_partition(tmp_path, grade_query, "channel=A+", {"channel": ["A "]}, statement)
+
+
+@pytest.mark.parametrize(
+    ("partition", "columns", "source", "expected_leaves"),
+    [
+        ("channel=A+", {}, "read_parquet({files})", [3, 3]),
+        ("channel=A+", {"channel": ["A+"]}, "read_parquet({files})", [3, 3]),
+        ("channel=A%20B+", {"channel": ["A B+"]}, "read_parquet({files})", [3, 3]),
+        ("channel=A+", {"channel": ["A "]}, "read_parquet({files}, hive_partitioning=false)", [2, 3]),
+        ("channel=A+", {"channel": ["A "]}, "(SELECT x, 'A' AS channel FROM read_parquet({files}))", [2, 2]),
+    ],
+)
+def test_sql_accepts_directory_with_plus_sign(tmp_path, grade_query, partition, columns, source, expected_leaves):
+    statement = f"CREATE VIEW input AS FROM {source}"
+    assert query_grade_partition(tmp_path, grade_query, partition, columns, statement) == expected_leaves
 
 
 @pytest.mark.parametrize(("operator", "expected_row_count"), [("==", 400), ("!=", 800)])

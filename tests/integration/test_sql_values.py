@@ -94,13 +94,27 @@ def test_sql_fails_for_wide_decimal_in_a_filter_that_keeps_no_row(tmp_path, thre
         query_wide_decimal_file(tmp_path, json.dumps(policy), "CREATE VIEW input AS FROM file WHERE z > 0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the query cannot trace the wrong DOUBLE to its file")
+def test_sql_accepts_join_on_wide_decimal(tmp_path, threshold_policy):
+    statement = "CREATE VIEW input AS SELECT a.z AS w FROM file AS a JOIN file USING (x)"
+    assert query_wide_decimal_file(tmp_path, threshold_policy.replace('"x"', '"w"'), statement) == [2, 3]
+
+
+UNTRACEABLE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no plan leads to the file's column")
+
+
 @pytest.mark.parametrize(
-    ("column_name", "statement"),
-    [("x", "CREATE TABLE input AS FROM file"), ("w", "CREATE VIEW input AS SELECT x AS w FROM file")],
+    "statement",
+    [
+        "CREATE VIEW input AS SELECT x AS w FROM file",
+        "CREATE VIEW input AS SELECT 2 * x AS w FROM file WHERE z > 1 OR y < 1 LIMIT 2",
+        "CREATE VIEW input AS SELECT z AS w FROM file UNION ALL SELECT x FROM file",
+        pytest.param("CREATE TABLE input AS SELECT x AS w FROM file", marks=UNTRACEABLE),
+        pytest.param("CREATE VIEW input AS SELECT a.x AS w FROM file AS a JOIN file USING (z)", marks=UNTRACEABLE),
+    ],
 )
-def test_sql_reads_copied_or_renamed_wide_decimal(tmp_path, threshold_policy, column_name, statement):
-    assert query_wide_decimal_file(tmp_path, threshold_policy.replace('"x"', f'"{column_name}"'), statement) == [2, 3]
+def test_sql_fails_for_copied_or_renamed_wide_decimal(tmp_path, threshold_policy, statement):
+    with pytest.raises(duckdb.InvalidInputException, match="column X is a Parquet decimal"):
+        query_wide_decimal_file(tmp_path, threshold_policy.replace('"x"', '"w"'), statement)
 
 
 @pytest.mark.parametrize(
