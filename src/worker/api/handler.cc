@@ -30,6 +30,16 @@ HttpResponse create_json_response(const nlohmann::json& document, int status) {
   return {.status = status, .body = document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"};
 }
 
+HttpResponse create_early_error_response(const Error& error, std::shared_ptr<void> blocked_call) {
+  HttpResponse response = create_error_response(get_error_status(error.get_kind()), error.what());
+  // The server destroys read_chunk on a handler thread, after the last chunk.
+  response.read_chunk = [blocked_call = std::move(blocked_call),
+                         body = std::optional(std::move(response.body))]() mutable {
+    return std::exchange(body, std::nullopt);
+  };
+  return response;
+}
+
 uint64_t get_query_integer(const HttpRequest& request, const IntegerParameter& parameter) {
   const auto position = request.query.find(parameter.name);
   if (position == request.query.end()) return parameter.default_value;

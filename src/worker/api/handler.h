@@ -17,6 +17,9 @@ std::function<HttpResponse(const HttpRequest&)> bind_handler(
 
 HttpResponse create_json_response(const nlohmann::json& document, int status = 200);
 
+// Returns the response for `error`, without waiting for the destructor of `blocked_call`, which may block.
+HttpResponse create_early_error_response(const Error& error, std::shared_ptr<void> blocked_call);
+
 struct IntegerParameter {
   const char* name;
   uint64_t default_value;

@@ -56,13 +56,7 @@ HttpResponse create_inventory(ApiContext& context, const HttpRequest& request) {
                  [&context, document] { return build_inventory_response(context, document->at("job")); }));
   while (result->wait_for(kBlockedInputCheckInterval) == std::future_status::timeout) {
     const auto error = context.services.inventory_service.get_file_inspector().find_blocked_job_error(job_document);
-    if (!error) continue;
-    HttpResponse response = create_error_response(get_error_status(error->get_kind()), error->what());
-    // The destructor of `result` blocks. The server destroys read_chunk on a handler thread, after the last chunk.
-    response.read_chunk = [result, body = std::optional(std::move(response.body))]() mutable {
-      return std::exchange(body, std::nullopt);
-    };
-    return response;
+    if (error) return create_early_error_response(*error, result);
   }
   return result->get();
 }

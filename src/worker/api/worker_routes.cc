@@ -1,5 +1,7 @@
 #include <unistd.h>
 
+#include <future>
+
 #include "common/release.h"
 #include "input/value_text.h"
 #include "worker/api/file_lookup.h"
@@ -44,22 +46,29 @@ HttpResponse get_data_directories(ApiContext& context, const HttpRequest& /*requ
   return create_json_response({{"data_directories", list_data_directories(context.services.store)}});
 }
 
-bool can_use_store(const ApiContext& context, bool is_trusted) {
+bool can_read_store(const ApiContext& context) {
   try {
-    // The lease comes first, because a request to an unresponsive store blocks. An untrusted client must
-    // not cause store requests.
-    return context.services.worker_directory.has_fresh_lease() &&
-           (!is_trusted || is_cluster_registered(context.services.store, context.cluster_id));
+    return is_cluster_registered(context.services.store, context.cluster_id);
   } catch (const Error&) {
     return false;
   }
 }
 
 HttpResponse check_health(ApiContext& context, const HttpRequest& request) {
+  constexpr std::chrono::seconds kStoreLookupTimeout{5};
   // The route needs no token, so the messages name neither the worker nor the store.
   if (context.state != WorkerState::kServing) throw_unavailable("the worker is shutting down");
-  if (!can_use_store(context, request.is_trusted))
-    throw_unavailable("the worker cannot use its store; its log has the cause");
+  const Error store_error(ErrorKind::kUnavailable, "the worker cannot use its store; its log has the cause");
+  if (!context.services.worker_directory.has_fresh_lease()) throw Error(store_error);
+  // An untrusted client must not cause store requests.
+  if (request.is_trusted) {
+    // The call is deferred at the process's thread limit.
+    const auto lookup = std::make_shared<std::future<bool>>(
+        std::async(std::launch::async | std::launch::deferred, can_read_store, std::cref(context)));
+    if (lookup->wait_for(kStoreLookupTimeout) == std::future_status::timeout)
+      return create_early_error_response(store_error, lookup);
+    if (!lookup->get()) throw Error(store_error);
+  }
   return create_json_response({{"status", "ok"}});
 }
 
