@@ -74,5 +74,14 @@ replacement after one crash.
 
 **Limit.** One worker that is restarted and asked again crashes again. Other paths to the same file, and requests after 10 minutes, start a new count.
 
-**Open.** An independent tester found that each copy of a `local://` file has its own version, so an inventory request is refused after four crashes
-instead of two (`replicated_local_file_crashes_again`). No fix was tried.
+## Copies of a `local://` file
+
+**Found by** an independent tester (`replicated_local_file_crashes_again`). An inventory request was refused after four crashes instead of two.
+
+**Cause.** Crashes were grouped by version, and each copy has its own.
+
+**Fix.** Two independent crashes on one `local://` URI refuse the versions that they name.
+
+**Test.** `test_holders_refuse_inventory_request_for_crashing_local_file`.
+
+**Cost.** One crash before a `local://` file is rewritten and one after it count together.

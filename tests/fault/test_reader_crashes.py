@@ -315,10 +315,7 @@ def test_signals_during_inventory_requests_do_not_count(tmp_path, file_faults):
         assert deployment.start_worker().request_document("/v1/inventories", {"job": job})["row_count"] == 6000
 
 
-HAS_TWO_VERSIONS = pytest.mark.xfail(strict=True, reason="crashes are counted for each copy's version")
-
-
-@pytest.mark.parametrize("has_copy", [False, pytest.param(True, marks=HAS_TWO_VERSIONS)])
+@pytest.mark.parametrize("has_copy", [False, True])
 def test_holders_refuse_inventory_request_for_crashing_local_file(tmp_path, file_faults, has_copy):
     with Deployment(tmp_path) as deployment:
         job = replace_input(deployment.generate_job(), paths=["local://data"], expected_row_count=6000)

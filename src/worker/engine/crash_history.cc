@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "input/io/file_uri.h"
 #include "net/address.h"
 
 namespace exactsplit {
@@ -104,6 +105,15 @@ CrashingVersions find_crashing_versions(const std::vector<wire::CrashRecord>& cr
     } else {
       remaining_crashes.insert(remaining_crashes.end(), version_crashes.begin(), version_crashes.end());
     }
+  }
+  // Each copy of a local:// file has its own version.
+  std::map<std::string, std::vector<wire::CrashRecord>> crashes_by_local_uri;
+  for (const wire::CrashRecord& crash : remaining_crashes) {
+    if (is_local_uri(crash.uri())) crashes_by_local_uri[crash.uri()].push_back(crash);
+  }
+  for (const auto& [uri, copy_crashes] : crashes_by_local_uri) {
+    if (!has_independent_crashes(copy_crashes, workers)) continue;
+    for (const wire::CrashRecord& crash : copy_crashes) versions.emplace(uri, crash.file_version());
   }
   // Without `workers`, concurrent workers of one machine are independent.
   if (remaining_crashes.size() >= kMinCrashCount && has_independent_crashes(remaining_crashes, /*workers=*/{})) {

@@ -35,6 +35,7 @@ InventoryCrashHistory assess_inventory_crashes(std::vector<wire::CrashRecord> cr
                                                const std::vector<WorkerIdentity>& workers);
 
 // Returns each file version that has two independent crashes, and those of the remaining crashes if there are three.
+// The versions of one local:// URI count together, because they may be copies.
 // Crashes that may all be of one restarted worker never count, because a client can send its request to another.
 CrashingVersions find_crashing_versions(const std::vector<wire::CrashRecord>& crashes,
                                         const std::vector<WorkerIdentity>& workers);
