@@ -30,5 +30,15 @@ A failed save requests it, unless the output of `apply` failed.
 
 **Cost.** One call for each kind that has failed, until it succeeds. A repeated put leaves an empty object below `jobs/self-check/` if its removal fails.
 
-**Open.** The check passes on a worker that is denied only existing objects, so that case of the test is expected to fail. Repeating the failed key was
-rejected: one object that no worker can read would then end every lease.
+## Only existing objects are denied
+
+**Found by** a reader of the source, and reproduced. The check passed on such a worker, so it kept its one-member jobs, and several kept a job together.
+
+**Discarded.** Repeating the failed key: one object that no worker can read would then end every lease.
+
+**Fix.** A member whose proposals keep failing for the store, and that has asked each peer in vain, asks the leased workers outside the plan in turn for a
+takeover. The receiver proposes a plan without the members, and prefers itself. It makes one attempt, unless workers are busy. All leases stay.
+
+**Tests.** The same, `test_jobs_leave_members_that_are_all_denied_their_records`, and `test_job_waits_for_only_holder_that_is_denied_its_record`.
+
+**Cost.** One message type. Such a member lists the leases about every two failure timeouts. New jobs still choose it, and each then waits for a takeover.

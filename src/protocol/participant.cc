@@ -223,6 +223,9 @@ void Participant::handle_message(ReceivedMessage received) {
     if (!links_) state_.actions.emplace_back(ReleaseAdmission{});
   } else if (message.has_adoption_request()) {
     adopt_job();
+  } else if (message.has_takeover_request()) {
+    if (message.epoch() < state_.get_epoch()) return announce_plan(received.sender);
+    if (!links_ && !is_leaving_ && proposer_->is_idle()) proposer_->start_takeover(message.epoch());
   } else if (message.has_job_finished()) {
     finish_job();
   } else if (message.has_replan_request()) {
@@ -303,7 +306,7 @@ void Participant::handle_snapshot(const std::optional<StoreSnapshot>& snapshot) 
 void Participant::handle_plan_stored(const PlanPointer& winning_plan) {
   if (!winning_plan) return proposer_->handle_store_failure();
   const std::vector<WorkerIdentity> previous_members =
-      links_ ? state_.plan->list_members() : std::vector<WorkerIdentity>();
+      links_ || proposer_->is_takeover() ? state_.plan->list_members() : std::vector<WorkerIdentity>();
   learn_plan(winning_plan);
   const bool has_survivor = std::ranges::any_of(previous_members, [this](const WorkerIdentity& worker) {
     return state_.plan->find_slot(worker.incarnation).has_value();

@@ -48,6 +48,7 @@ void EpochMonitor::escalate_request() {
   const bool can_peer_help = lacks_store || blocker == PlanBlocker::Kind::kNone || proposer_.is_loading_snapshot();
   const size_t peer_index = escalation_count_++;
   const std::vector<Slot> peers = links_.list_peers();
+  if (lacks_store && peer_index >= peers.size()) proposer_.request_takeover();
   if (!can_peer_help || peers.empty()) return;
   wire::Message message;
   message.set_epoch(state_.get_epoch());

@@ -64,8 +64,32 @@ void Proposer::handle_worker_list(std::vector<WorkerIdentity> workers) {
     return state_.terminated_workers.contains(worker.incarnation) ||
            state_.memory_survey.is_too_small(worker.incarnation);
   });
+  if (std::exchange(needs_takeover_, false)) return send_takeover_request(std::move(workers));
   join_policy_.record_workers(workers);
   if (join_policy_.is_join_due()) schedule_proposal(0, ProposalPurpose::kAddWorkers);
+}
+
+void Proposer::request_takeover() {
+  needs_takeover_ = true;
+  state_.actions.emplace_back(ListWorkers{});
+}
+
+void Proposer::send_takeover_request(std::vector<WorkerIdentity> workers) {
+  // The first listing may only show that an outage of the store has ended.
+  const bool has_failed_again =
+      std::exchange(listed_failure_count_, failure_count_).value_or(failure_count_) < failure_count_;
+  std::erase_if(workers, [this](const auto& worker) { return state_.plan->find_slot(worker.incarnation).has_value(); });
+  if (!has_failed_again || blocker_.kind != PlanBlocker::Kind::kStoreUnavailable || workers.empty()) return;
+  wire::Message request;
+  request.set_epoch(state_.get_epoch());
+  request.mutable_takeover_request();
+  const size_t index = (compute_checksum(state_.options.job_id) + takeover_request_count_++) % workers.size();
+  state_.actions.emplace_back(SendMessage{workers[index], std::move(request)});
+}
+
+void Proposer::start_takeover(uint64_t epoch) {
+  takeover_epoch_ = epoch;
+  schedule_proposal(0, ProposalPurpose::kRequired);
 }
 
 void Proposer::advance_time() {
@@ -84,7 +108,7 @@ void Proposer::advance_time() {
 }
 
 std::vector<WorkerIdentity> Proposer::list_leased_members(const StoreSnapshot& snapshot) const {
-  if (!state_.plan || state_.is_suspended()) return {};
+  if (!state_.plan || state_.is_suspended() || is_takeover()) return {};
   std::set<Incarnation> leased;
   for (const WorkerIdentity& worker : snapshot.leased_workers) leased.insert(worker.incarnation);
   leased.insert(state_.options.identity.incarnation);
@@ -106,13 +130,15 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
   });
   const uint64_t seed = snapshot_.job.location_checksum();
   std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
-    // A worker that resumes a job is preferred, because it holds the checkpoints.
-    const bool holds_decisions = worker == state_.options.identity && state_.history.get_step_index() > 0;
+    // A worker that resumes a job is preferred, because it holds the checkpoints. In a takeover, only this one is known
+    // to read the job's objects.
+    const bool is_resuming =
+        worker == state_.options.identity && (state_.history.get_step_index() > 0 || is_takeover());
     const bool was_evicted =
         (has_blocked_member_ && !join_policy_.may_join(worker)) || has_withdrawn(state_.plan, worker.incarnation);
     return std::tuple(state_.memory_survey.is_too_small(worker.incarnation),
                       unavailable_workers_.contains(worker.incarnation), was_evicted,
-                      snapshot_.suspected_readers.contains(worker.incarnation), !holds_decisions,
+                      snapshot_.suspected_readers.contains(worker.incarnation), !is_resuming,
                       compute_checksum(worker.api_address, seed));
   });
   const size_t useful_count = compute_useful_worker_count(snapshot_.job);
@@ -469,6 +495,13 @@ void Proposer::restart_exhausted_selection() {
 }
 
 void Proposer::fail_attempt(PlanBlocker blocker) {
+  // The members ask every worker in turn, so retries would grow with the pool.
+  if (takeover_epoch_ != 0 && blocker.kind != PlanBlocker::Kind::kWorkersBusy) {
+    takeover_epoch_ = 0;
+    phase_ = Phase::kIdle;
+    blocker_ = {};
+    return;
+  }
   phase_ = is_required() ? Phase::kScheduled : Phase::kIdle;
   if (!is_required()) return;
   blocker_ = std::move(blocker);

@@ -51,6 +51,13 @@ class Proposer {
   void look_for_workers();
   void handle_worker_list(std::vector<WorkerIdentity> workers);
 
+  // Asks a worker outside the plan to replace all members, if attempts keep failing for the store although listings of
+  // the leases succeed. Each call asks another one. The members may be denied objects that others can read.
+  void request_takeover();
+  // Proposes a plan without the members of `epoch`, despite their leases. Retries only while workers are busy.
+  void start_takeover(uint64_t epoch);
+  [[nodiscard]] bool is_takeover() const { return takeover_epoch_ != 0 && takeover_epoch_ == state_.get_epoch(); }
+
   [[nodiscard]] bool is_loading_snapshot() const { return phase_ == Phase::kLoadingSnapshot; }
   [[nodiscard]] bool is_idle() const { return phase_ == Phase::kIdle; }
   [[nodiscard]] const PlanBlocker& get_blocker() const { return blocker_; }
@@ -68,13 +75,14 @@ class Proposer {
   void revoke_terminations(const std::vector<WorkerIdentity>& leased_workers);
 
   // Returns the members of the latest plan that hold a lease and are not known to be terminated, in rank order.
-  // A suspended plan has none.
+  // A suspended plan has none, and neither has the plan that a takeover replaces.
   [[nodiscard]] std::vector<WorkerIdentity> list_leased_members(const StoreSnapshot& snapshot) const;
 
  private:
   enum class Phase { kIdle, kScheduled, kLoadingSnapshot, kPolling, kStoring };
 
   [[nodiscard]] std::vector<WorkerIdentity> select_new_workers(size_t member_count) const;
+  void send_takeover_request(std::vector<WorkerIdentity> workers);
   [[nodiscard]] bool is_required() const { return purpose_ == ProposalPurpose::kRequired; }
   // Returns whether the last attempt has shown that the members alone cannot go on.
   [[nodiscard]] bool needs_other_workers() const {
@@ -132,6 +140,10 @@ class Proposer {
   bool is_refusal_delayed_ = false;              // The deletion will not be confirmed when the suspension is due.
   std::set<Incarnation> unresponsive_workers_;   // See has_unresponsive_worker.
   std::set<Incarnation> workers_without_files_;  // Lacked all of changed_rows_ in their last offer.
+  bool needs_takeover_ = false;
+  std::optional<uint32_t> listed_failure_count_;  // failure_count_ at the last listing for a takeover.
+  size_t takeover_request_count_ = 0;
+  uint64_t takeover_epoch_ = 0;
   PlanBlocker blocker_;
   StoreSnapshot snapshot_;
   std::optional<WorkerPoll> poll_;
