@@ -32,7 +32,7 @@ A failed save requests it, unless the output of `apply` failed.
 
 ## Only existing objects are denied
 
-**Found by** a reader of the source, and reproduced. The check passed on such a worker, so it kept its one-member jobs, and several kept a job together.
+**Known** as the limit of the previous fix. The check passed on such a worker, so it kept its one-member jobs, and several kept a job together.
 
 **Discarded.** Repeating the failed key: one object that no worker can read would then end every lease.
 
