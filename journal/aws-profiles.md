@@ -33,3 +33,6 @@ It applies again (`test_uses_endpoint_of_profile`).
 An independent tester found misindented profiles whose endpoint 0.4.1 had read, and this parser lost, so requests went to the default endpoint.
 A `services` section now ignores indentation, an empty setting such as `cli_pager =` nests nothing, and any setting under `s3` or `s3api` is a fallback.
 `NAME: VALUE` is read too. An `endpoint_url` under another service, which 0.4.1 used for S3, stays ignored. Test: `test_uses_endpoint_of_irregular_profile`.
+
+An independent tester of the connectors found that an `endpoint_url` under `s3 =` then overrode a later general one, so a job read another server than in
+0.4.1 (`nested_endpoint_overrides_general`). The last setting applies again, as in the SDK. The test is the same.

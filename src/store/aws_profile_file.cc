@@ -70,6 +70,7 @@ AwsProfileFile::AwsProfileFile(bool is_config_file)
       // A services section has only nested settings, so the SDK ignores its indentation.
       const bool is_nested = section.starts_with("services ") ? !value.empty() : indent > parent_indent;
       if (!parent_name.empty() && is_nested) {
+        if ((parent_name == "s3" || parent_name == "s3api") && !value.empty()) values_[{section, name}] = value;
         name = fmt::format("{}.{}", parent_name, name);
       } else {
         parent_name = value.empty() && !is_scalar_setting(name) ? name : "";
@@ -81,15 +82,11 @@ AwsProfileFile::AwsProfileFile(bool is_config_file)
 }
 
 std::string AwsProfileFile::get_value(const std::string& name) const {
-  for (const char* prefix : {"", "s3.", "s3api."}) {
-    if (std::string value = get_section_value(profile_section_, prefix + name); !value.empty()) return value;
-  }
-  return "";
+  return get_section_value(profile_section_, name);
 }
 
 std::string AwsProfileFile::get_s3_endpoint() const {
-  std::string url = get_section_value("services " + get_value("services"), "s3.endpoint_url");
-  if (url.empty()) url = get_value("s3.endpoint_url");
+  const std::string url = get_section_value("services " + get_value("services"), "s3.endpoint_url");
   return url.empty() ? get_value("endpoint_url") : url;
 }
 

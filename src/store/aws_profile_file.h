@@ -15,8 +15,8 @@ class AwsProfileFile {
 
   [[nodiscard]] bool has_profile() const { return has_profile_; }
 
-  // Returns a setting of the selected profile, or an empty string. `name` is in lower case. That of a nested setting
-  // has the form "s3.addressing_style". As in the SDK, a setting that is only nested under s3 or s3api also applies.
+  // Returns a setting of the selected profile, or an empty string. `name` is in lower case. As in the SDK, the last
+  // one applies, even if it is nested under s3 or s3api.
   [[nodiscard]] std::string get_value(const std::string& name) const;
 
   // Returns the S3 endpoint of the selected profile or of its services section, or an empty string.

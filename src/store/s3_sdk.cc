@@ -75,8 +75,7 @@ bool ignores_profile_endpoint() {
 
 // Returns whether the profile's server expects the bucket in the host name.
 bool requires_virtual_addressing() {
-  return get_endpoint_variable().empty() && (get_config_file().get_value("addressing_style") == "virtual" ||
-                                             get_config_file().get_value("s3.addressing_style") == "virtual");
+  return get_endpoint_variable().empty() && get_config_file().get_value("addressing_style") == "virtual";
 }
 
 Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options, const std::string& region) {

@@ -158,6 +158,8 @@ def test_uses_endpoint_of_profile(tmp_path, previous_line, setting, expected_pat
         "services = a\n[services a]\nsts =\n  endpoint_url = {url}/sts\n  s3 =\n    endpoint_url = {url}",
         "endpoint_url = {url}\nsts =\n  endpoint_url = {url}/sts",
         "endpoint_url: {url}",
+        "s3 =\n  endpoint_url = {url}/former\nendpoint_url = {url}",
+        "endpoint_url = {url}/former\ns3 =\n  endpoint_url = {url}",
     ],
 )
 def test_uses_endpoint_of_irregular_profile(tmp_path, setting):
