@@ -31,6 +31,10 @@ of the two open cases, and passed `key,choice,email,sms,phone,post,No,accepted`.
 No rule is right for all such files. Below `id,email,sms,phone,post,accepted`, the record `L4,email,sms,phone,post,yes` is a row if its customer
 checked every box, and a header if a second export renamed the first and the last column. If only such records have `yes`, no row shows that it is a value.
 
+An independent tester of the connectors found the row `IH,treatment,converted` refused below `state,treatment,converted`, because its state was not among the
+column's first 32 values (`value_names_row_refused`). If each name in a record is a sampled value of its column, its other fields may now be any text in columns
+whose samples are full. So a header that renames only such columns counts as one row, which it equals. Test: `-k names_of_their_columns`.
+
 **Limit.** A header that shares at most half of its names with the first equals a row of text.
 
 **Test.** `test_csv_structure.py`, also with valid rows whose values are column names.

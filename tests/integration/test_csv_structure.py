@@ -132,6 +132,20 @@ def test_refuses_repeated_header_among_checkboxes_beside_other_values(cluster, t
     assert "is a second header" in message
 
 
+@pytest.mark.parametrize("state_count", [20, 50, 2000])
+def test_treatment_and_label_may_be_the_names_of_their_columns(cluster, tmp_path, state_count):
+    states = [f"S{index}" for index in range(state_count)]
+    rows = itertools.product(states, ["control", "treatment"], ["not accepted", "accepted"])
+    text = format_unquoted([["state", "treatment", "accepted"], *rows], ",")
+    job_path = write_label_job(tmp_path, text)
+    label = {"column": "accepted", "negative": "not accepted", "positive": "accepted"}
+    job_path.write_text(json.dumps(json.loads(job_path.read_text()) | {"label": label}))
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 4 * state_count
+    for header in ["state,treatment,accepted", "region,accepted,treatment", "state,treatment,y"]:
+        (tmp_path / "a.csv").write_text(f"{text}{header}\n")
+        assert "is a second header" in cluster.read_refusal(job_path)
+
+
 def format_cumulative_table():
     names = ["email", "sms", "phone", "post"]
     choices = itertools.product(range(len(names) + 1), ["yes", "no"])

@@ -70,7 +70,6 @@ HeaderMatcher::HeaderMatcher(std::span<const std::string> names, const CsvConten
 }
 
 const std::vector<HeaderMatcher::ColumnSample>& HeaderMatcher::load_column_samples() const {
-  constexpr size_t kMaxValueCount = 32;
   const std::lock_guard lock(mutex_);
   if (column_samples_) return *column_samples_;
   std::vector<ColumnSample> samples(column_names_.size());
@@ -84,7 +83,7 @@ const std::vector<HeaderMatcher::ColumnSample>& HeaderMatcher::load_column_sampl
       if (text.empty() || std::ranges::count(kNullTokens, text) != 0) continue;
       ColumnSample& sample = samples[index];
       sample.has_only_names = sample.has_only_names && is_name(text);
-      if (is_row && sample.value_checksums.size() < kMaxValueCount && !sample.has_value(text))
+      if (is_row && !sample.is_full() && !sample.has_value(text))
         sample.value_checksums.push_back(compute_checksum(text));
     }
   }
@@ -95,24 +94,33 @@ bool HeaderMatcher::ColumnSample::has_value(const std::string& text) const {
   return std::ranges::count(value_checksums, compute_checksum(text)) != 0;
 }
 
+bool HeaderMatcher::ColumnSample::is_full() const {
+  constexpr size_t kMaxValueCount = 32;
+  return value_checksums.size() >= kMaxValueCount;
+}
+
 bool HeaderMatcher::is_name(const std::string& text) const {
   return std::ranges::binary_search(names_, convert_to_lower_case(text));
 }
 
 bool HeaderMatcher::has_sampled_values(const CsvTokenizer& tokenizer, std::span<const ColumnSample> samples) const {
   bool has_other_value = false;
+  bool may_have_only_values = true;
   for (size_t index = 0; index < samples.size(); ++index) {
     const std::string text = tokenizer.get_field_text(index);
     if (!is_name(text)) {
       has_other_value = has_other_value || samples[index].has_value(text);
+      may_have_only_values = may_have_only_values && samples[index].is_full();
       continue;
     }
+    if (samples[index].has_value(text)) continue;
+    may_have_only_values = false;
     // A checkbox that implies the others is checked only in records that give no values.
     const bool is_checkbox =
         samples[index].value_checksums.size() <= 1 && column_names_[index] == convert_to_lower_case(text);
-    if (!is_checkbox && !samples[index].has_value(text)) return false;
+    if (!is_checkbox) return false;
   }
-  return has_other_value;
+  return has_other_value || may_have_only_values;
 }
 
 std::map<std::string, size_t> HeaderMatcher::match_names(const CsvTokenizer& tokenizer) const {

@@ -33,13 +33,15 @@ class HeaderMatcher {
     std::vector<uint64_t> value_checksums;  // Of the first distinct texts in records that cannot be headers.
 
     [[nodiscard]] bool has_value(const std::string& text) const;
+    [[nodiscard]] bool is_full() const;  // Whether the column may have values that the sample lacks.
   };
 
   // The first call reads.
   const std::vector<ColumnSample>& load_column_samples() const;
   [[nodiscard]] bool is_name(const std::string& text) const;
   // Returns whether each name in the last record, and at least one other field, is in the sample of its column.
-  // A name may instead be in its own column if that sample has at most one value.
+  // A name may instead be in its own column if that sample has at most one value. If none needs that exception, it
+  // also suffices that the samples of all other fields are full.
   [[nodiscard]] bool has_sampled_values(const CsvTokenizer& tokenizer, std::span<const ColumnSample> samples) const;
   // Returns the first field index of each name in the last record, or fewer than min_match_count_ if it is no header.
   [[nodiscard]] std::map<std::string, size_t> match_names(const CsvTokenizer& tokenizer) const;
