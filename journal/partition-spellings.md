@@ -35,3 +35,18 @@ A list of paths cannot carry the type. For 381 random pairs of floats or decimal
 **Test.** `test_partition_gives_policy_of_stored_values_or_is_refused` and, on a mock table, `test_refuses_partition_that_would_be_read_as_another_type`.
 
 **Cost.** Those refusals.
+
+## Versions of one scale
+
+**Found by** an independent tester of the connectors (`version_partition_misrouted`).
+
+**How it showed.** A batch with the directories `app_version=1.10`, `1.11` and `1.12` got the offer of version 1.1 for the rows of 1.10.
+
+**Cause.** They were read as decimals of one scale, although the spelling check takes `1.1` and `1.10` for different versions under such a name.
+
+**Fix.** From reader version 4, no column with such a name has decimals. `list_delta_files` and `list_iceberg_files` refuse one whose type is decimal, if its zeros would remain.
+
+**Test.** `test_version_directories_of_one_scale_keep_their_final_zeros` and `test_refuses_decimals_that_would_be_read_as_versions`.
+
+**Cost.** Plain directories of true decimals under such a name keep their final zeros as categories. A policy that an earlier release trained on such directories
+has the category `1.1`, and must be trained again.

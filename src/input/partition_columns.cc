@@ -14,6 +14,7 @@
 #include "input/inventory/path_pattern.h"
 #include "input/parquet/decimal.h"
 #include "input/value_text.h"
+#include "model/category_spelling.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -117,6 +118,10 @@ PartitionValues::PartitionValues(const Inventory& inventory, std::span<const std
         texts_by_number.try_emplace({name, normalize_number(text, false)}, text).first->second;
     types.is_float =
         has_printed_exponent(text) && (first_text == text || parse_rational(first_text) == parse_rational(text));
+  }
+  for (auto& [name, types] : types_by_name_) {
+    // The versions 1.10 and 1.11 are not decimals.
+    if (reader_version_ >= 4 && !types.is_float && is_version_column(name)) types.decimal_scale.reset();
   }
   for (const std::string& name : text_names) types_by_name_[name] = {.is_boolean = false, .is_float = false};
   for (const auto& [name, text] : values) {

@@ -180,6 +180,25 @@ def test_versions_keep_their_final_zeros(saved_policy, name):
         assert saved_policy.apply_policy() == saved_policy.query_leaves() == expected
 
 
+@pytest.mark.parametrize("positive_cell", ["1.1", "1.10"])
+def test_version_directories_of_one_scale_keep_their_final_zeros(saved_policy, positive_cell):
+    cells = ["1.1", "1.10", "1.9"] * 20
+    table = pa.table({"app_version": cells, "y": [int(cell == positive_cell) for cell in cells]})
+    job = {
+        "label": {"column": "y"},
+        "features": ["app_version"],
+        "categorical": ["app_version"],
+        "tree": {"min_leaf_rows": 1},
+    }
+    saved_policy.policy_path, _ = save_policy(saved_policy.cluster, write_job(saved_policy.directory, job, [table]))
+    batch_cells = ["1.10", "1.11", "1.12"]
+    saved_policy.batch_path = saved_policy.directory / "batch"
+    pq.write_to_dataset(
+        pa.table({"app_version": batch_cells, "id": range(3)}), saved_policy.batch_path, ["app_version"]
+    )
+    assert saved_policy.apply_policy("--allow-drift") == [2 if cell == positive_cell else 3 for cell in batch_cells]
+
+
 def test_refuses_spellings_in_joined_levels_of_sql(saved_policy):
     cells = [f"code {index}" for index in range(24) for _ in range(2)] + ["t", "NULL"]
     policy = saved_policy.train_policy(cells, [index % 4 // 2 for index in range(48)] + [1, 0])

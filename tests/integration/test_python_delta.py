@@ -105,6 +105,13 @@ def test_refuses_partition_value_that_would_change_its_type(tmp_path, values):
         list_delta_files(tmp_path)
 
 
+def test_refuses_decimals_that_would_be_read_as_versions(tmp_path):
+    table = pa.table({"x": [1, 2], "app_version": [Decimal("1.10"), Decimal("1.25")]})
+    write_deltalake(tmp_path, table, partition_by=["app_version"])
+    with pytest.raises(RefusedError, match="partition column 'app_version'.*noncategorical_partitions"):
+        list_delta_files(tmp_path)
+
+
 def create_converted_table(directory, type_name, texts):
     """Returns the files of a table that keeps the directories tier=TEXT of an earlier dataset."""
     pyarrow.parquet.write_to_dataset(pa.table({"x": range(len(texts)), "tier": texts}), directory, ["tier"])
