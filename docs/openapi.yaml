@@ -249,7 +249,7 @@ paths:
                       properties:
                         host: {type: string}
                         path: {type: string}
-                        inode: {type: string}
+                        device_and_inode: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/workers/self:
     get:

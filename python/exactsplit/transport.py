@@ -87,7 +87,7 @@ class Transport:
             for entry in records
             if os.path.isdir(entry["path"]) and _is_host_of_this_machine(entry["host"])
         }
-        return paths, {entry["inode"] for entry in records if "inode" in entry}
+        return paths, {entry["device_and_inode"] for entry in records if "device_and_inode" in entry}
 
     def _describe_failure(self, error: Exception) -> str:
         message = "the cluster is unavailable: {}:{}: {}".format(*self._addresses[0], error)

@@ -37,7 +37,7 @@ PinnedInput fetch_pinned_input(const ClusterOptions& cluster, const std::string&
   ClusterClient client(cluster);
   PinnedInput input{.files = fetch_array(client, {.path = "/v1/inventories/" + digest}, "files")};
   for (const nlohmann::json& record : fetch_array(client, {.path = "/v1/data-directories"}, "data_directories")) {
-    input.directory_inodes.push_back(record.value("inode", ""));
+    input.directory_inodes.push_back(record.value("device_and_inode", ""));
     const fs::path directory = record.at("path").get<std::string>();
     std::error_code error;
     const auto is_in_directory = [&](const nlohmann::json& file) {

@@ -305,7 +305,7 @@ def test_recorded_inode_names_its_device(tmp_path):
     with Deployment(tmp_path) as deployment:
         worker = deployment.start_worker("--data-directory", tmp_path)
         (record,) = worker.request_document("/v1/data-directories")["data_directories"]
-        assert record["inode"] == f"{tmp_path.stat().st_dev}:{tmp_path.stat().st_ino}"
+        assert record["device_and_inode"] == f"{tmp_path.stat().st_dev}:{tmp_path.stat().st_ino}"
 
 
 LACKS_REPLICAS = pytest.mark.xfail(strict=True, raises=exactsplit.RefusedError, reason="a copy equals a moved replica")

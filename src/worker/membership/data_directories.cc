@@ -31,7 +31,7 @@ nlohmann::json describe_data_directory(const WorkerIdentity& worker, const std::
   if (data_directory.empty() || !is_valid_utf8(data_directory.native())) return nullptr;
   nlohmann::json record = {{"host", parse_address(worker.api_address).host}, {"path", data_directory.native()}};
   if (struct stat status{}; ::stat(data_directory.c_str(), &status) == 0)
-    record["inode"] = fmt::format("{}:{}", status.st_dev, status.st_ino);
+    record["device_and_inode"] = fmt::format("{}:{}", status.st_dev, status.st_ino);
   return record;
 }
 

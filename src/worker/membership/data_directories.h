@@ -17,7 +17,7 @@ nlohmann::json describe_data_directory(const WorkerIdentity& worker, const std::
 // Stores a result of describe_data_directory, unless it is null.
 void record_data_directory(Store& store, const nlohmann::json& record);
 
-// Returns an array of the intact records of all pools, each with `host`, `path` and an optional `inode`.
+// Returns an array of the intact records of all pools, each with `host`, `path` and an optional `device_and_inode`.
 nlohmann::json list_data_directories(Store& store);
 
 }  // namespace exactsplit
