@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <thread>
 #include <vector>
 
@@ -10,12 +11,18 @@ namespace exactsplit {
 // Appends a thread that runs `function`. Returns false if the process is at its thread limit.
 bool try_start_thread(std::vector<std::jthread>& threads, const std::function<void()>& function);
 
+// Derives from --memory-limit how much the additional threads of all IoTaskRunners may allocate together.
+void limit_io_thread_memory(uint64_t memory_limit);
+
 // Runs tasks that mostly wait for the store, files or peers on temporary threads, outside the engine's thread pool.
 class IoTaskRunner : public TaskRunner {
  public:
   static constexpr size_t kDefaultThreadCount = 16;
 
-  explicit IoTaskRunner(size_t thread_count = kDefaultThreadCount) : thread_count_(thread_count) {}
+  // Each task allocates up to `task_bytes`. A thread beside the calling one starts only while those fit in the bound of
+  // limit_io_thread_memory. Nothing waits for that memory, so blocked tasks cannot stall another runner.
+  explicit IoTaskRunner(size_t thread_count = kDefaultThreadCount, uint64_t task_bytes = 0)
+      : thread_count_(thread_count), task_bytes_(task_bytes) {}
 
   // Starts no call after an exception, and rethrows that of the lowest index. Uses fewer threads at the process's
   // limit.
@@ -25,6 +32,7 @@ class IoTaskRunner : public TaskRunner {
 
  private:
   size_t thread_count_;
+  uint64_t task_bytes_;
 };
 
 }  // namespace exactsplit

@@ -1,5 +1,6 @@
 """Whatever grows with a job's input is charged: the job stays within --memory-limit, or names a sufficient one."""
 
+import gzip
 import json
 
 import numpy as np
@@ -204,3 +205,31 @@ def test_apply_that_fits_the_minimum_limit_fits_a_higher_limit(deployment):
         status = worker.wait_for_outcome(worker.submit_job(job, kind="apply", parameters=parameters))
         worker.stop_process()
         assert status["state"] == "succeeded", f"limit_mib={limit_mib}: {status['error']}"
+
+
+@pytest.mark.parametrize("is_local", [False, True], ids=["shared", "local"])
+def test_inventory_of_gzip_files_stays_within_memory_limit(deployment, is_local):
+    directory = deployment.directory / "data/rows"
+    directory.mkdir(parents=True)
+    for index in range(8):
+        (directory / f"{index}.csv.gz").write_bytes(gzip.compress(b"x,y\n" + b"%061d,1\n" % index * 500_000, 1))
+    job_input = {"paths": ["local://rows" if is_local else str(directory)], "expected_row_count": 4_000_000}
+    job = {"input": job_input, "label": {"column": "y"}, "features": ["x"]}
+    with deployment.start_checked_worker(96, "--data-directory", directory.parent) as worker:
+        assert worker.request_document("/v1/inventories", {"job": job})["file_count"] == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a footer that is not cached is parsed for each column")
+def test_footers_beyond_cache_are_not_read_for_each_column(deployment):
+    directory = deployment.directory / "wide"
+    directory.mkdir()
+    columns = {f"x{index}": [0.5, 1.5] for index in range(1000)}
+    for index in range(500):
+        pq.write_table(pa.table(columns | {"y": [0, 1], "file_index": [index] * 2}), directory / f"{index}.parquet")
+    job = {"input": {"paths": [str(directory)]}, "label": {"column": "y"}, "features": list(columns)[:10]}
+    deployment.memory_limit = "64MiB"
+    worker = deployment.start_worker()
+    job_path = worker.submit_job(job | {"tree": {"max_depth": 1}})
+    worker.wait_for_result(job_path)
+    size_bytes = sum(path.stat().st_size for path in directory.iterdir())
+    assert worker.request_document(job_path + "/report")["input_bytes_read"] < 3 * size_bytes

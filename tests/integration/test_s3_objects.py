@@ -5,6 +5,7 @@ import json
 import re
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -329,8 +330,25 @@ def test_gzip_objects_beyond_cache_are_not_fetched_for_each_column(proxy, deploy
     assert worker.request_document(f"{job_path}/report")["input_bytes_read"] / REQUESTS_PER_READ < 5 * size_bytes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S3 reads use memory outside the budget")
-def test_csv_job_stays_within_smallest_memory_limit(proxy, deployment):
-    job = upload_large_csv_job(proxy, deployment)
+@pytest.mark.parametrize("is_compressed", [False, True], ids=["plain", "gzip"])
+def test_csv_job_stays_within_smallest_memory_limit(proxy, deployment, is_compressed):
+    job = upload_large_csv_job(proxy, deployment, is_compressed)
     with deployment.start_checked_worker(64, "--disk-limit", "700MiB") as worker:
         worker.run_job(job)
+
+
+@pytest.mark.parametrize("limit_mib", [128, 256])
+def test_inventory_of_gzip_objects_stays_within_memory_limit(proxy, deployment, limit_mib):
+    job = upload_large_csv_job(proxy, deployment, is_compressed=True)
+    with deployment.start_checked_worker(limit_mib) as worker:
+        assert worker.request_document("/v1/inventories", {"job": job})["row_count"] == 600_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first thread of a request has an uncharged block")
+def test_concurrent_csv_inventories_stay_within_smallest_memory_limit(proxy, deployment):
+    request_count = 16
+    for index in range(request_count):
+        proxy.put_object(f"table/{index}/rows.csv", b"x,y\n" + (b"7" * 61 + b",1\n") * 200_000)
+    jobs = [replace_input(JOB, paths=[f"s3://{BUCKET}/table/{index}"]) for index in range(request_count)]
+    with deployment.start_checked_worker(64) as worker, ThreadPoolExecutor(request_count) as executor:
+        list(executor.map(lambda job: worker.send_request("POST", "/v1/inventories", {"job": job}), jobs))

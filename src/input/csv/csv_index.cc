@@ -78,6 +78,7 @@ class BlockScanner {
   ByteView read_window(uint64_t offset, uint64_t max_size) {
     if (offset < buffer_offset_ || std::min(offset + max_size, content_.get_size()) > buffer_offset_ + buffer_.size()) {
       const bool is_costly = content_.decoded || content_.reader.get_efficient_read_size() > 0;
+      Bytes().swap(buffer_);  // Frees it before the next one is allocated.
       buffer_ = content_.read_bytes(offset, is_costly ? kMaxCsvBlockStride + kScanWindowBytes + max_size : max_size);
       buffer_offset_ = offset;
     }

@@ -9,6 +9,7 @@
 #include "common/io_task_runner.h"
 #include "input/csv/csv_header.h"
 #include "input/csv/formatted_number.h"
+#include "input/inventory/file_inspection.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -122,6 +123,7 @@ void CsvSource::plan_blocks(Range block_indices) {
   const RangeSet new_blocks = RangeSet(block_indices).compute_difference(planned_blocks_);
   planned_blocks_.insert(block_indices);
   std::vector<size_t> file_indices;
+  uint64_t task_bytes = 0;
   for (const Range& range : new_blocks.get_ranges()) {
     for (size_t index = range.begin; index < range.end; ++index) {
       const Block& block = blocks_[index];
@@ -130,13 +132,15 @@ void CsvSource::plan_blocks(Range block_indices) {
       if (!reader || cache_.contains_entry(create_key(index, 0))) continue;
       if (!needs_decoding(*reader, dialect.syntax.encoding)) {
         planned_reads_[&block] = pipeline_.plan_read({{reader, block.bytes}});
+      } else {
+        task_bytes = std::max(task_bytes, estimate_inspection_bytes(reader->get_uri(), reader->get_size()));
       }
       if (file_indices.empty() || file_indices.back() != block.file_index) file_indices.push_back(block.file_index);
     }
   }
   const InputWaitScope scope;
   // Loading the header of a compressed file decompresses all of it.
-  IoTaskRunner(4 * task_runner_.get_thread_count()).run_parallel(file_indices.size(), [&](size_t index) {
+  IoTaskRunner(4 * task_runner_.get_thread_count(), task_bytes).run_parallel(file_indices.size(), [&](size_t index) {
     headers_.get_object(file_indices[index]);
   });
 }

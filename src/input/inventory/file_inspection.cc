@@ -8,6 +8,7 @@
 #include "common/reading_scope.h"
 #include "input/csv/csv_header.h"
 #include "input/csv/csv_index.h"
+#include "input/csv/csv_limits.h"
 #include "input/inventory/content_digest.h"
 #include "input/inventory/duplicate_files.h"
 #include "input/inventory/input_snapshot.h"
@@ -142,6 +143,18 @@ std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, c
 
 LocalPin get_default_pin(const JobInput& input) {
   return input.reader_version >= 3 ? LocalPin::kCopy : LocalPin::kContent;
+}
+
+uint64_t estimate_inspection_bytes(std::string_view uri, uint64_t size_bytes) {
+  if (uri.ends_with(".parquet")) return 0;
+  constexpr uint64_t kCopyCount = 4;
+  constexpr uint64_t kCompressionRatio = 8;
+  constexpr uint64_t kRequestBytes = uint64_t{128} << 10;
+  constexpr uint64_t kDecoderBytes = uint64_t{1} << 20;
+  const uint64_t copy_bytes = kCopyCount * std::min(size_bytes, kMaxCsvTaskBytes);
+  const bool is_plain = uri.ends_with(".csv") || uri.ends_with(".tsv");
+  return std::min(kMaxCsvTaskBytes,
+                  is_plain ? kRequestBytes + copy_bytes : kDecoderBytes + kCompressionRatio * copy_bytes);
 }
 
 InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,

@@ -25,6 +25,9 @@ enum class LocalPin : uint8_t {
 // Returns how local:// files are pinned unless select_files_to_hash names them.
 LocalPin get_default_pin(const JobInput& input);
 
+// Returns the memory of one thread that inspects the file, without a Parquet footer.
+uint64_t estimate_inspection_bytes(std::string_view uri, uint64_t size_bytes = UINT64_MAX);
+
 // Reads a Parquet footer or indexes a whole CSV file. The process remembers the result by version, so that a repeated
 // call costs one stat or HEAD request.
 InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,

@@ -13,6 +13,7 @@
 #include "common/error_json.h"
 #include "common/io_task_runner.h"
 #include "common/reading_scope.h"
+#include "input/csv/csv_limits.h"
 #include "input/inventory/blocked_paths.h"
 #include "input/inventory/column_order.h"
 #include "input/inventory/duplicate_files.h"
@@ -166,6 +167,16 @@ uint64_t estimate_collected_memory(const std::vector<InputFile>& files) {
   uint64_t size_bytes = 0;
   for (const InputFile& file : files)
     size_bytes += estimate_file_memory(file.uri) / (uris.insert(file.uri).second ? 1 : kEntriesPerFile);
+  return size_bytes;
+}
+
+uint64_t estimate_max_inspection_bytes(const std::vector<std::string>& uris, const ListedStatuses& statuses) {
+  uint64_t size_bytes = 0;
+  for (const std::string& uri : uris) {
+    const auto status = statuses.find(uri);
+    size_bytes = std::max(
+        size_bytes, estimate_inspection_bytes(uri, status != statuses.end() ? status->second.size_bytes : UINT64_MAX));
+  }
   return size_bytes;
 }
 
@@ -358,26 +369,29 @@ std::vector<InputFile> FileInspector::inspect_shared_files(Inspection& inspectio
   const size_t request_count = is_remote && inspection.uris.back().ends_with(".parquet")
                                    ? kMaxRequestCount
                                    : std::min(8 * task_runner.get_thread_count(), kMaxRequestCount);
-  IoTaskRunner file_runner(request_count);
-  IoTaskRunner block_runner(request_count / std::clamp<size_t>(file_count, 1, request_count));
+  // Only the engine's threads have scratch memory for a CSV block.
+  const bool uses_io_threads = is_remote || dynamic_cast<IoTaskRunner*>(&task_runner) != nullptr;
+  const size_t thread_count = task_runner.get_thread_count();
+  IoTaskRunner io_file_runner(is_remote ? request_count : thread_count,
+                              estimate_max_inspection_bytes(inspection.uris, inspection.statuses));
+  IoTaskRunner io_block_runner(
+      is_remote ? request_count / std::clamp<size_t>(file_count, 1, request_count) : thread_count, kMaxCsvTaskBytes);
+  TaskRunner& file_runner = uses_io_threads ? io_file_runner : task_runner;
+  TaskRunner& block_runner = uses_io_threads ? io_block_runner : task_runner;
   const auto inspect_missing_file = [&](size_t index) {
     if (index >= file_count || !inspection.files[index].uri.empty()) return;
     // This loop throws once the job has ended.
     task_runner.run_parallel(1, [&](size_t) {
       const std::string& uri = inspection.uris[index];
       const auto scope = continue_reading_scope(ReadingScope::get_current(), uri);
-      TaskRunner& runner = is_remote ? block_runner : task_runner;
       const auto status = inspection.statuses.find(uri);
       inspection.files[index] = status != inspection.statuses.end()
-                                    ? inspect_listed_object(uri, status->second, inspection.csv_options, runner)
-                                    : inspect_file(uri, inspection.csv_options, {}, runner);
+                                    ? inspect_listed_object(uri, status->second, inspection.csv_options, block_runner)
+                                    : inspect_file(uri, inspection.csv_options, {}, block_runner);
     });
   };
-  std::packaged_task<void()> own_share([&] {
-    (is_remote ? file_runner : task_runner).run_parallel(file_count, [&](size_t) {
-      inspect_missing_file(inspection.next_index++);
-    });
-  });
+  std::packaged_task<void()> own_share(
+      [&] { file_runner.run_parallel(file_count, [&](size_t) { inspect_missing_file(inspection.next_index++); }); });
   const std::shared_future<void> own_result = own_share.get_future();
   auto peer_result = std::async(std::launch::async, [&, own_result, caller_scope = ReadingScope::get_current()] {
     const auto scope = continue_reading_scope(caller_scope);
@@ -393,7 +407,7 @@ std::vector<InputFile> FileInspector::inspect_shared_files(Inspection& inspectio
   inspection.peer_deadline = end_time + (end_time - start_time) + peer_client_.get_timeout();
   peer_result.wait();
   own_result.get();
-  task_runner.run_parallel(file_count, inspect_missing_file);
+  file_runner.run_parallel(file_count, inspect_missing_file);
   return std::move(inspection.files);
 }
 
@@ -564,16 +578,17 @@ nlohmann::json FileInspector::send_request(const WorkerIdentity& peer, const nlo
 // Inspects request.uris, or else this worker's files under the local:// paths of request.job.
 nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& request, FileListMemory& memory) const {
   const Job job = parse_job(request.at("job"));
-  IoTaskRunner task_runner;
+  IoTaskRunner block_runner(IoTaskRunner::kDefaultThreadCount, kMaxCsvTaskBytes);
   const LocalPin pin = request.value("pins_copies", false) ? LocalPin::kCopy : LocalPin::kContent;
-  const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& /*statuses*/) {
+  const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {
     check_crashing_versions(uris, data_directory_);
     memory.reserve_bytes(
         std::transform_reduce(uris.begin(), uris.end(), uint64_t{0}, std::plus(), estimate_file_memory));
     std::vector<InputFile> files(uris.size());
-    task_runner.run_parallel(uris.size(), [&](size_t index) {
+    IoTaskRunner file_runner(IoTaskRunner::kDefaultThreadCount, estimate_max_inspection_bytes(uris, statuses));
+    file_runner.run_parallel(uris.size(), [&](size_t index) {
       const auto scope = continue_reading_scope(ReadingScope::get_current(), uris[index]);
-      files[index] = inspect_file(uris[index], job.input.csv, data_directory_, task_runner, pin);
+      files[index] = inspect_file(uris[index], job.input.csv, data_directory_, block_runner, pin);
     });
     return files;
   };

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "common/io_task_runner.h"
 #include "common/release.h"
 #include "common/stopwatch.h"
 #include "input/csv/temporary_file_pool.h"
@@ -28,6 +29,7 @@ class JobEngine::Implementation {
                  [this](const JobRecord& record) { adopt_job(record.id, record.checksum, /*is_new=*/false); }) {
     TemporaryFilePool::get_instance().set_disk_limit(resources.options.disk_limit);
     file_memo_memory_limit = resources.options.memory_limit;
+    limit_io_thread_memory(resources.options.memory_limit);
     resources.event_loop.start([this](double elapsed) {
       resources.blocked_input_monitor.handle_tick();
       expire_reserved_positions();
