@@ -84,6 +84,9 @@ CommandLine CommandLine::add_command(const std::string& name, const std::string&
 template <typename Value>
 void CommandLine::add_option(const std::string& name, Value& value, const std::string& description, Presence presence) {
   CLI::Option* option = app_->add_option(name, value, description)->required(presence == Presence::kRequired);
+  // An unset shell variable must not select the default cluster or store.
+  if (presence == Presence::kRequired || name == "--cluster" || name == "--store")
+    option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
   if constexpr (std::is_same_v<Value, std::filesystem::path>) option->type_name("PATH");
   if (value != Value()) option->capture_default_str();
 }

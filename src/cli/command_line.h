@@ -27,7 +27,8 @@ class CommandLine {
   // `example` is a command line without the program name, or empty.
   CommandLine add_command(const std::string& name, const std::string& description, const std::string& example = "");
 
-  // Value is std::string, std::filesystem::path, uint16_t, uint32_t or uint64_t.
+  // Value is std::string, std::filesystem::path, uint16_t, uint32_t or uint64_t. An empty value of a required option,
+  // of --cluster or of --store is refused.
   template <typename Value>
   void add_option(const std::string& name, Value& value, const std::string& description,
                   Presence presence = Presence::kOptional);

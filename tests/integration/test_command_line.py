@@ -158,11 +158,28 @@ def test_killed_client_leaves_no_worker_or_unfinished_job(long_job_path, tmp_pat
     assert [job["state"] for job in read_json("list", "--store", store)["jobs"]] == ["cancelled"]
 
 
-def test_run_replaces_its_only_worker_when_killed(cluster, tmp_path):
+@pytest.mark.parametrize("is_client_first", [True, False])
+def test_sigterm_to_client_and_workers_cancels_job(long_job_path, tmp_path, is_client_first):
+    store = tmp_path / "store"
+    with start_run(long_job_path, store, "--store", store, "--workers", 2, "--threads", 1) as client:
+        worker_pids = list_child_pids(client)
+        for pid in [client.pid, *worker_pids] if is_client_first else [*worker_pids, client.pid]:
+            os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: worker_pids.isdisjoint(list_running_processes()))
+    assert [job["state"] for job in read_json("list", "--store", store)["jobs"]] == ["cancelled"]
+
+
+@pytest.mark.parametrize(("command", "option"), [("submit", "--cluster"), ("run", "--cluster"), ("run", "--store")])
+def test_refuses_empty_cluster_or_store(job_path, command, option):
+    assert f"{option}: the value is empty" in run_command(command, job_path, option, "", exit_code=2).stderr
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_run_replaces_its_only_worker_when_killed(cluster, tmp_path, signal_number):
     job_path, store = generate_job(tmp_path, 2_000_000, 6, "--job-only"), tmp_path / "store"
     with start_run(job_path, store, "--store", store, "--threads", 1) as client:
         (worker_pid,) = list_child_pids(client)
-        os.kill(worker_pid, signal.SIGKILL)
+        os.kill(worker_pid, signal_number)
         policy, errors = client.communicate()
     assert policy == cluster.compute_policy(job_path), errors
 

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <future>
+#include <thread>
 
 #include "cache/heap.h"
 #include "common/release.h"
@@ -36,6 +37,7 @@ constexpr std::chrono::seconds kLeaseReleaseTimeout{1};
 constexpr std::chrono::seconds kStopTimeout{2};
 constexpr std::chrono::milliseconds kStartCheckInterval{250};
 constexpr timespec kParentCheckInterval{.tv_sec = 0, .tv_nsec = 250'000'000};
+constexpr std::chrono::milliseconds kParentExitTimeout{1000};
 // A restore of the store may remove the record.
 constexpr std::chrono::milliseconds kDataDirectoryRecordInterval = std::chrono::minutes(1);
 // Each cache of the services gets this fraction of --memory-limit.
@@ -159,12 +161,21 @@ auto call_unless_signalled(const auto& function, const sigset_t& signals, std::c
   return result.get();
 }
 
+bool wait_for_parent_exit(pid_t parent_pid) {
+  const auto deadline = std::chrono::steady_clock::now() + kParentExitTimeout;
+  while (getppid() == parent_pid && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(kParentExitTimeout / 50);
+  return getppid() != parent_pid;
+}
+
 // Returns true after one of the blocked `signals`, or false after kCancelSignal or once `parent_pid` (if not 0) has
-// exited.
+// exited. A service manager signals the parent too, so a signal from another process waits for the parent's exit.
 bool wait_for_signal(const sigset_t& signals, pid_t parent_pid) {
   while (true) {
-    const int signal_number = sigtimedwait(&signals, nullptr, parent_pid != 0 ? &kParentCheckInterval : nullptr);
-    if (signal_number > 0) return signal_number != kCancelSignal;
+    siginfo_t info{};
+    const int signal_number = sigtimedwait(&signals, &info, parent_pid != 0 ? &kParentCheckInterval : nullptr);
+    if (signal_number == kCancelSignal) return false;
+    if (signal_number > 0) return parent_pid == 0 || info.si_pid == parent_pid || !wait_for_parent_exit(parent_pid);
     if (parent_pid != 0 && getppid() != parent_pid) return false;
   }
 }
