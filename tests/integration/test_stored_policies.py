@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet
 import pytest
-from deployment import Deployment
+from deployment import Deployment, replace_input
 from support.jobs import create_job, create_table, write_job
 from support.program import run_command
 
@@ -197,6 +197,20 @@ def test_draft_and_bundle_ignore_jobs_of_verify_and_of_deleted_copies(workspace)
     workspace.run_command(*export_arguments)
     assert bundle_path.read_bytes() == bundle
     assert workspace.run_command("init", "--from", workspace.policy_path).stdout == draft
+
+
+def test_bundle_ignores_job_of_verify_if_training_job_names_inventory_and_reader_version(workspace, tmp_path):
+    worker, deployment = workspace.worker, workspace.deployment
+    job = replace_input(deployment.generate_job(), reader_version=4, expected_row_count=6000)
+    job["input"]["inventory"] = worker.request_document("/v1/inventories", {"job": job})["digest"]
+    policy_path, bundle_path = tmp_path / "pinned.json", tmp_path / "pinned.bundle"
+    policy_path.write_bytes(worker.run_job(job))
+    export_arguments = ["export", policy_path, "--bundle", "--output", bundle_path, "--cluster", worker.address]
+    deployment.read_output(*export_arguments)
+    bundle = bundle_path.read_bytes()
+    deployment.read_output("verify", bundle_path, "--cluster", worker.address)
+    deployment.read_output(*export_arguments)
+    assert bundle_path.read_bytes() == bundle
 
 
 @pytest.mark.parametrize("has_new_replica", [False, True])

@@ -60,7 +60,7 @@ std::vector<Json> list_jobs_of_policy(ClusterClient& client, const Policy& polic
   return statuses;
 }
 
-// `verify` cites an inventory and names its reader version. Another job has no reason to do both.
+// `verify` cites an inventory and names its reader version. Few other jobs do both.
 bool is_rerun_input(const Json& input) { return input.contains("inventory") && input.contains("reader_version"); }
 
 // A URI or a pattern does not count as deleted.
@@ -116,7 +116,9 @@ Json get_job_of_policy(ClusterClient& client, const Policy& policy) {
     ranks.emplace_back(is_rerun_input(input), std::ranges::any_of(paths, is_deleted_path));
     if (ranks.back() == std::pair(false, false)) break;
   }
-  return statuses[std::ranges::min_element(ranks) - ranks.begin()];
+  const auto best_rank = std::ranges::min_element(ranks);
+  // If all jobs resemble those of `verify`, only the oldest can be the original.
+  return best_rank->first ? statuses.back() : statuses[best_rank - ranks.begin()];
 }
 
 bool shares_training_file(ClusterClient& client, const Json& status, const Policy& policy) {
