@@ -13,3 +13,12 @@ members stopped again whenever a scan had resumed them.
 **Test.** `test_job_ends_although_the_store_of_its_first_member_lacks_the_record`.
 
 **Cost.** Such a worker still interrupts the job once. After a restore, a late member finds in its own store that the job is gone.
+
+## Clients of the copy
+
+**Found by** an independent tester of the operator's tools (`restored_copy_uses_original_workers`). A client discovered the original's workers through the copied
+leases, switched to one when its own worker restarted, and exited with 2 because that did not know the job.
+
+**Open** (`test_client_of_copied_store_ignores_workers_of_original`). Two fixes were rejected without building them. Distrusting the 404 of a discovered worker
+would make a client wait for its timeout on a mistyped id once its first worker is gone. Listing only leases that were seen renewed would hide idle
+workers from a new one for minutes. A copy has no identity of its own, because a restore must pass for the original.

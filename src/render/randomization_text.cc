@@ -31,8 +31,8 @@ std::string describe_randomization(const nlohmann::json& result, const Settings&
   std::ranges::stable_partition(
       names, [&](const std::string& name) { return !std::ranges::binary_search(settings.features, name); });
   return fmt::format(
-      "{} No confounding was found in {}{}. Other columns were checked only for repeated customers and ramp-ups.", text,
-      format_columns(names), names.size() > 1 ? ", singly or together" : "");
+      "{} No confounding was found in {}{}. Other columns were checked at most for repeated customers and ramp-ups.",
+      text, format_columns(names), names.size() > 1 ? ", singly or together" : "");
 }
 
 std::optional<std::string> describe_omitted_checks(const nlohmann::json& result) {

@@ -74,7 +74,10 @@ def test_names_period_that_is_then_accepted(
     assert f"the {policy['row_count']} rows with" in message
     arguments = [policy_path, tmp_path / "data", *cluster.arguments]
     for command in ("evaluate", "report"):
-        assert "No confounding was found in sent, region, x, singly" in run_command(command, *arguments).stdout
+        text = run_command(command, *arguments).stdout
+        assert "No confounding was found in sent, region, x, singly" in text
+        # The result does not record these checks, which a worker of release 0.4.1 omits.
+        assert "checked at most for repeated customers" in text
         assert expected_conditions[0] in run_command(command, *arguments, "--no-filter", exit_code=2).stderr
 
 

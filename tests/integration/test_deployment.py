@@ -176,6 +176,22 @@ def test_temporary_worker_cancels_job_and_exits_when_parent_is_killed(deployment
     assert deployment.start_worker().request_document(job_path)["state"] == "cancelled"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copied lease equals one of the store's own workers")
+def test_client_of_copied_store_ignores_workers_of_original(deployment, tmp_path):
+    deployment.start_worker()
+    original_store, deployment.store = deployment.store, tmp_path / "copy"
+    shutil.copytree(original_store, deployment.store, ignore=shutil.ignore_patterns("leases", ".*"))
+    (deployment.store / "leases").symlink_to(original_store / "leases")  # A copied lease that does not expire.
+    worker = deployment.start_worker()
+    job_path = tmp_path / "long.json"
+    job_path.write_text(json.dumps(deployment.generate_long_job()))
+    options = ["--cluster", worker.address, "--workers", 1, "--timeout", "5s"]
+    with start_command("run", job_path, *options, env=deployment.environment) as client:
+        client.stderr.readline()  # It follows the submission.
+        worker.process.kill()
+        assert client.wait() == 3
+
+
 def test_worker_serves_again_after_store_outage(deployment):
     worker = deployment.start_worker()
     submission = {"job": deployment.generate_job(), "request_id": "retried"}
