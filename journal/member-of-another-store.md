@@ -22,3 +22,14 @@ leases, switched to one when its own worker restarted, and exited with 2 because
 **Open** (`test_client_of_copied_store_ignores_workers_of_original`). Two fixes were rejected without building them. Distrusting the 404 of a discovered worker
 would make a client wait for its timeout on a mistyped id once its first worker is gone. Listing only leases that were seen renewed would hide idle
 workers from a new one for minutes. A copy has no identity of its own, because a restore must pass for the original.
+
+## The same job id in both stores
+
+**Found by** the same tester (`restored_copy_job_hangs`). The original's worker had finished a job with that request id, and answered "finished". The copy's
+worker stopped, found no outcome, adopted the job, and stopped again, once a second.
+
+**Fix.** A worker that has once resumed a finished job checks its own store before it believes that message again.
+
+**Test.** `test_job_ends_although_a_worker_of_another_store_has_finished_its_id`.
+
+**Cost.** Two reads of the store for each such message, only for resumed jobs.

@@ -120,6 +120,18 @@ def test_job_ends_although_the_store_of_its_first_member_lacks_the_record(tmp_pa
         assert "has no record" in cluster.read_logs()
 
 
+def test_job_ends_although_a_worker_of_another_store_has_finished_its_id(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job()
+        original_worker = deployment.start_worker("--failure-timeout", "1s")
+        original_store, deployment.store = deployment.store, tmp_path / "copy"
+        shutil.copytree(original_store, deployment.store, ignore=shutil.ignore_patterns("leases", ".*"))
+        expected_policy = original_worker.run_job(job, request_id="nightly")
+        (deployment.store / "leases").symlink_to(original_store / "leases")  # A copied lease that does not expire.
+        worker = deployment.start_worker("--failure-timeout", "1s")
+        assert worker.run_job(job, request_id="nightly", worker_count=2) == expected_policy
+
+
 def test_job_resumes_although_lease_of_silent_member_is_from_the_future(tmp_path, near_tie_case, file_faults):
     with FaultCluster(tmp_path) as cluster:
         (member,) = cluster.add_nodes(1, launcher=file_faults.launcher)

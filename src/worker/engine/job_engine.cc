@@ -47,7 +47,7 @@ class JobEngine::Implementation {
   // The caller has found no outcome in the store.
   void adopt_job(const std::string& job_id, uint64_t record_checksum, bool is_new) {
     resources.event_loop.post_event([=, this] {
-      const bool is_unknown = std::erase(finished_job_ids_, job_id) == 0 && !hosts_.contains(job_id);
+      const bool is_unknown = !resume_finished_job(job_id) && !hosts_.contains(job_id);
       discard_host_of_other_record(job_id, record_checksum);
       update_job(job_id, [&](Participant& participant) {
         if (is_new && is_unknown) hosts_.at(job_id)->bind_new_record(record_checksum);
@@ -80,6 +80,8 @@ class JobEngine::Implementation {
       if (received.message.has_heartbeat() || can_create_participant(received.message)) {
         answer_for_finished_job(std::move(received));
       }
+    } else if (received.message.has_job_finished() && hosts_.contains(job_id) && is_resumed(job_id)) {
+      stop_job_unless_unfinished(job_id);
     } else if (hosts_.contains(job_id) || can_create_participant(received.message)) {
       if (received.message.has_poll())
         discard_host_of_other_record(job_id, received.message.poll().job().record_checksum());
@@ -149,6 +151,25 @@ class JobEngine::Implementation {
     return std::ranges::find(finished_job_ids_, job_id) != finished_job_ids_.end();
   }
 
+  [[nodiscard]] bool is_resumed(const std::string& job_id) const {
+    return std::ranges::find(resumed_job_ids_, job_id) != resumed_job_ids_.end();
+  }
+
+  // Returns whether the job counted as finished.
+  bool resume_finished_job(const std::string& job_id) {
+    if (std::erase(finished_job_ids_, job_id) == 0) return false;
+    if (!is_resumed(job_id)) resumed_job_ids_.push_front(job_id);
+    if (resumed_job_ids_.size() > kMaxFinishedJobCount) resumed_job_ids_.pop_back();
+    return true;
+  }
+
+  // The sender of job_finished may have another store, whose job has the same id.
+  void stop_job_unless_unfinished(const std::string& job_id) {
+    resources.event_loop.run_blocking([this, job_id] {
+      if (load_stored_state(job_id) != StoredState::kUnfinished) stop_job(job_id);
+    });
+  }
+
   [[nodiscard]] bool exceeds_failure_timeout(const Stopwatch& age) const {
     return age.get_seconds() > std::chrono::duration<double>(resources.options.failure_timeout).count();
   }
@@ -181,7 +202,7 @@ class JobEngine::Implementation {
     resources.event_loop.run_blocking([this, job_id] {
       resources.event_loop.post_event([this, job_id, stored_state = load_stored_state(job_id)] {
         const bool must_resume = stored_state == StoredState::kUnfinished;
-        if (must_resume) std::erase(finished_job_ids_, job_id);
+        if (must_resume) resume_finished_job(job_id);
         const auto entry = late_messages_.extract(job_id);
         for (ReceivedMessage& message : entry.mapped()) {
           if (must_resume) {
@@ -287,6 +308,7 @@ class JobEngine::Implementation {
   AdmissionQueue admission_queue_;
   std::map<std::string, std::shared_ptr<JobHost>> hosts_;
   std::deque<std::string> finished_job_ids_;  // The latest first. Late messages must not revive these jobs.
+  std::deque<std::string> resumed_job_ids_;   // Former finished_job_ids_ for which the store had no outcome.
   std::map<std::string, std::vector<ReceivedMessage>> late_messages_;
   std::map<std::string, Restart> restarts_by_job_;
   std::map<std::string, ReservedPosition> reserved_positions_by_job_;
