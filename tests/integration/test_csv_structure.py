@@ -74,6 +74,21 @@ def test_values_that_are_column_names_are_rows(cluster, tmp_path, text):
     assert count_rows(cluster, tmp_path, text) == 2
 
 
+@pytest.mark.parametrize("header", ["accepted,0,1", ",2023,accepted"])
+def test_refuses_repeated_header_with_numeric_names(cluster, tmp_path, header):
+    text = f"{header}\n1,0,1\n0,1,0\n" * 3
+    conditions = [{"column": header.split(",")[1], "op": "==", "value": 1}]
+    assert "is a second header" in cluster.read_refusal(write_label_job(tmp_path, text, filter=conditions))
+
+
+@pytest.mark.parametrize("text", ["accepted,0,1\naccepted,0,1\naccepted,1,1\nno,0,1\n", "accepted\naccepted\nno\nno\n"])
+def test_row_may_equal_header_whose_text_is_a_value(cluster, tmp_path, text):
+    job_path = write_label_job(tmp_path, text)
+    label = {"column": "accepted", "negative": "no", "positive": "accepted"}
+    job_path.write_text(json.dumps(json.loads(job_path.read_text()) | {"label": label}))
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 3
+
+
 def format_checkbox_table(null_text=""):
     choices = itertools.product(*([name, null_text] for name in ("Email", "SMS", "Phone", "Post")))
     rows = [[f"L{index}", *cells, "yes" if index % 3 else "no"] for index, cells in enumerate(choices)]

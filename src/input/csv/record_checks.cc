@@ -23,6 +23,8 @@ std::vector<std::string_view> split_text(std::string_view text, std::string_view
   return parts;
 }
 
+bool is_text_name(const std::string& name) { return !name.empty() && !parse_number(name); }
+
 bool holds_rows(const CsvTokenizer& tokenizer, size_t field_index, const CsvDialect& dialect) {
   // Without numbers to compare, a few lines with equally many commas may be an address.
   constexpr size_t kMinTextLineCount = 8;
@@ -65,7 +67,7 @@ HeaderMatcher::HeaderMatcher(std::span<const std::string> names, const CsvConten
     first_characters_.set(std::tolower(character)).set(std::toupper(character));
   }
   names_.assign(distinct_names.begin(), distinct_names.end());
-  text_name_count_ = std::ranges::count_if(names_, [](const std::string& name) { return !parse_number(name); });
+  text_name_count_ = std::ranges::count_if(names_, is_text_name);
   min_match_count_ = std::max<size_t>(2, text_name_count_ / 2 + 1);
 }
 
@@ -77,7 +79,7 @@ const std::vector<HeaderMatcher::ColumnSample>& HeaderMatcher::load_column_sampl
   CsvTokenizer tokenizer(rows, dialect_, data_offset_ + rows.size() == content_.get_size());
   for (CsvToken token = tokenizer.read_token(); token != CsvToken::kEnd; token = tokenizer.read_token()) {
     if (token != CsvToken::kRecord || tokenizer.get_field_count() != samples.size()) continue;
-    const bool is_row = match_names(tokenizer).size() < min_match_count_;
+    const bool is_row = match_names(tokenizer).size() < min_match_count_ && !repeats_numeric_header(tokenizer);
     for (size_t index = 0; index < samples.size(); ++index) {
       const std::string text = tokenizer.get_field_text(index);
       if (text.empty() || std::ranges::count(kNullTokens, text) != 0) continue;
@@ -142,7 +144,20 @@ std::map<std::string, size_t> HeaderMatcher::match_names(const CsvTokenizer& tok
   return matches;
 }
 
+bool HeaderMatcher::repeats_numeric_header(const CsvTokenizer& tokenizer) const {
+  if (text_name_count_ != 1 || names_.size() == 1 || tokenizer.get_field_count() != column_names_.size()) return false;
+  for (size_t index = 0; index < column_names_.size(); ++index) {
+    if (convert_to_lower_case(tokenizer.get_field_text(index)) != column_names_[index]) return false;
+  }
+  return true;
+}
+
 bool HeaderMatcher::is_header(const CsvTokenizer& tokenizer) const {
+  if (repeats_numeric_header(tokenizer)) {
+    const auto name = std::ranges::find_if(column_names_, is_text_name);
+    const auto index = static_cast<size_t>(name - column_names_.begin());
+    return !load_column_samples()[index].has_value(tokenizer.get_field_text(index));
+  }
   const std::map<std::string, size_t> matches = match_names(tokenizer);
   if (matches.size() < min_match_count_) return false;
   if (matches.size() == text_name_count_ || tokenizer.get_field_count() != column_names_.size()) return true;

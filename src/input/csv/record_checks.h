@@ -23,7 +23,8 @@ class HeaderMatcher {
   // Returns whether the last record of `tokenizer` holds at least two, and more than half, of the names that are not
   // numbers, in any order and case, and no other field that begins with a digit. Unless it holds all names, one of them
   // must not be in its own checkbox column: one whose first rows hold nothing but names and nulls. A record that
-  // satisfies has_sampled_values is also a row.
+  // satisfies has_sampled_values is also a row. One that satisfies repeats_numeric_header is a header, unless its
+  // text is in the sample of its column.
   [[nodiscard]] bool is_header(const CsvTokenizer& tokenizer) const;
 
  private:
@@ -43,6 +44,8 @@ class HeaderMatcher {
   // A name may instead be in its own column if that sample has at most one value. If none needs that exception, it
   // also suffices that the samples of all other fields are full.
   [[nodiscard]] bool has_sampled_values(const CsvTokenizer& tokenizer, std::span<const ColumnSample> samples) const;
+  // Returns whether the last record equals the header, and all names but one are numbers.
+  [[nodiscard]] bool repeats_numeric_header(const CsvTokenizer& tokenizer) const;
   // Returns the first field index of each name in the last record, or fewer than min_match_count_ if it is no header.
   [[nodiscard]] std::map<std::string, size_t> match_names(const CsvTokenizer& tokenizer) const;
 
