@@ -92,15 +92,8 @@ directory during that request still hides them. Test: `test_job_counts_directory
 if the peer lacks the nearest pinned file, the extensions differ, and it is text of at most 4,096 bytes with at most one delimited line.
 Test: `test_text_marker_on_unmounted_peer_is_ignored`.
 
-These remain, each with a test that is expected to fail:
-
-| Case | Why it is open |
-|---|---|
-| A stale data file on such a peer refuses the job | Ignoring it would drop rows where each machine holds a part of the input |
-| A member's stale copy of a pinned file refuses the job, as in 0.4.1 | The member takes it for a changed file. Not attempted |
-
 An independent tester found that a small table with CR line ends passed for a text marker (`text_marker_misclassified`). It no longer does
-(`-k has_a_text_table`). A note with two delimited lines, or with the input's extension, still counts as a stale data file.
+(`-k has_a_text_table`).
 
 ## A volume beyond 1,024 directories
 
@@ -140,3 +133,27 @@ on a local disk is such a case, so waiting there would delay all jobs in a parti
 
 **Rejected.** Workers could store their mount tables. But the machine that exports a volume, or reaches it by a link, has no mount there, and the record
 of a removed worker would stop jobs for good.
+
+## A stale copy in a mount point
+
+The tester of the comparison found the first case, and the fixer the other two. One worker lacked the volume, and had older files of the same names in its mount point.
+
+| That worker's role | Symptom | Fix |
+|---|---|---|
+| A member | The job was refused: "changed after it was pinned" | For a file with another inode and no later modification time, it asks the other workers. If one has the pinned version on a deeper mount, the error counts as a missing mount, and others read the rows |
+| The acceptor | The inventory had the copy's 4,100 rows instead of 6,000 | Peers report the volume of each directory with another inode. If one is mounted deeper, and its first pinned file has another size or a later modification time, the job is refused with that file |
+| A helper in a shared inspection | The acceptor pinned the copy's versions, and had to pin again | The acceptor checks each version, and inspects the batch itself if one differs |
+
+**Tests.** `-k stale_copy` in `tests/fault/test_nested_mounts.py`.
+
+**Cost.** The refusal of a replaced file takes one request to each worker, and waits for the request timeout of any that is paused. The acceptor opens
+each file that a peer has inspected once more. Neither was timed.
+
+**Rejected.** The worker with the deeper mount could list the input instead of that refusal. But a container's bind mount keeps a directory that the host has
+replaced by renaming, so the deeper view can be the stale one. For the same reason, a member with a newer file still refuses the job.
+
+**What cannot be told apart.** The first two fixes need a deeper mount as evidence. The machine that exports a volume has none. So take worker A with the
+files `a` and `b` on its own disk, and worker B with only `c` at the same path on its own. Either `c` is stale and the job should count `a` and `b`, or each machine holds
+a part of the input and that would drop rows. Both workers observe the same files and mounts, so the job is refused, with the path. Likewise, if `c` is another
+version of `a`, either may be the stale one. A note with two delimited lines is also a valid table, and one with the input's extension may be a part without its header, or with
+another delimiter. `test_stale_data_file_on_unmounted_peer_is_ignored` is expected to fail.

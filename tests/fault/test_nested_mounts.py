@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 
@@ -76,9 +77,11 @@ def test_io_error_on_linked_directory_does_not_refuse_job(deployment, job, file_
     assert worker.wait_for_result(job_path) == worker.run_job(job)
 
 
-def start_with_bind_mount(deployment, volume, mount_point):
+def start_with_bind_mount(deployment, volume, mount_point, *options, launcher=()):
     script = 'mount --bind "$1" "$2"; shift 2; exec "$@"'
-    return deployment.start_worker(launcher=[*UNSHARE, "--mount", "sh", "-ec", script, "sh", volume, mount_point])
+    return deployment.start_worker(
+        *options, launcher=[*UNSHARE, "--mount", "sh", "-ec", script, "sh", volume, mount_point, *launcher]
+    )
 
 
 def get_mount_point(deployment, machine_index, volume_index):
@@ -234,19 +237,73 @@ def start_with_stale_copy(deployment, job):
     shutil.copytree(volume, mount_point)
     shutil.copy(list_files(job)[0], mount_point / "stale.parquet")
     worker = start_with_bind_mount(deployment, volume, mount_point)
-    deployment.start_worker()
-    return worker, replace_input(job, paths=[str(mount_point)])
+    return worker, deployment.start_worker(), replace_input(job, paths=[str(mount_point)])
 
 
 def test_stale_copy_below_mount_point_is_not_pinned(deployment, job):
-    worker, mounted_job = start_with_stale_copy(deployment, job)
+    worker, _, mounted_job = start_with_stale_copy(deployment, job)
     assert worker.request_document("/v1/inventories", {"job": mounted_job})["file_count"] == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy counts as a changed file")
 def test_stale_copy_below_mount_point_decides_no_result(deployment, job):
-    worker, mounted_job = start_with_stale_copy(deployment, job)
+    worker, _, mounted_job = start_with_stale_copy(deployment, job)
     assert worker.run_job(mounted_job, worker_count=2) == worker.run_job(job)
+
+
+def test_worker_with_stale_copy_leaves_cited_files_to_others(deployment, job):
+    worker, peer, mounted_job = start_with_stale_copy(deployment, job)
+    digest = worker.request_document("/v1/inventories", {"job": mounted_job})["digest"]
+    assert peer.run_job(replace_input(mounted_job, inventory=digest), worker_count=2) == worker.run_job(job)
+
+
+def test_replaced_file_is_refused_beside_stale_copy(deployment, job):
+    worker, peer, mounted_job = start_with_stale_copy(deployment, job)
+    digest = worker.request_document("/v1/inventories", {"job": mounted_job})["digest"]
+    path = list_files(job)[2]
+    shutil.copy(path, deployment.directory / path.name).rename(path)
+    for acceptor in (worker, peer):
+        status = acceptor.wait_for_outcome(acceptor.submit_job(replace_input(mounted_job, inventory=digest)))
+        assert status["state"] == "refused" and "changed after it was pinned" in status["error"]
+
+
+@pytest.mark.parametrize("difference", ["size", "time", None])
+def test_acceptor_does_not_pin_stale_copy_below_its_mount_point(deployment, job, difference):
+    worker, peer, mounted_job = start_with_stale_copy(deployment, job)
+    path = deployment.directory / "mount" / list_files(job)[0].name
+    path.with_name("stale.parquet").unlink()
+    if difference == "size":
+        pyarrow.parquet.write_table(pyarrow.parquet.read_table(path).slice(0, 100), path)
+    elif difference == "time":
+        os.utime(path, (10**8, 10**8))
+    mounted_job["input"].pop("expected_row_count")
+    response = peer.send_request("POST", "/v1/inventories", {"job": mounted_job})
+    if difference is None:
+        assert response.document["row_count"] == 6000
+    else:
+        assert response.status == 400 and f"worker={worker.address} has mounted" in response.document["error"]
+
+
+def test_stale_copy_in_a_bind_mount_does_not_overrule_newer_files(deployment, job):
+    worker, _, mounted_job = start_with_stale_copy(deployment, job)
+    for path in (deployment.directory / "mount").iterdir():
+        path.touch()
+    status = worker.wait_for_outcome(worker.submit_job(mounted_job, worker_count=2))
+    assert status["state"] == "refused" and "changed after it was pinned" in status["error"]
+
+
+def test_peer_with_stale_copy_pins_no_file_of_a_shared_inspection(deployment, file_faults):
+    job = deployment.generate_job("--files", 16)
+    volume, mount_point = list_files(job)[0].parent, deployment.directory / "mount"
+    shutil.copytree(volume, mount_point)
+    worker = start_with_bind_mount(
+        deployment, volume, mount_point, "--log-level", "debug", launcher=file_faults.launcher
+    )
+    deployment.start_worker()
+    with file_faults.enable_fault("blocked_read", "*.parquet"):
+        job_path = worker.submit_job(replace_input(job, paths=[str(mount_point)]))
+        wait_until(lambda: re.search("inspected file_count|cannot inspect files on", worker.log_path.read_text()))
+    assert worker.wait_for_result(job_path) == worker.run_job(job)
+    assert "inspected file_count" not in worker.log_path.read_text()
 
 
 def test_job_is_refused_if_a_copy_of_the_input_has_more_files(deployment, job):

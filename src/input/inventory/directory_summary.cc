@@ -52,6 +52,7 @@ void collect_unlisted_entries(const SelectedPath& directory, const DirectorySumm
     differences[checksum % differences.size()] -= checksum;
   });
   const bool may_be_shared = may_have_same_inode(version, summary.version);
+  if (!may_be_shared && !version.empty()) entries.distinct_directories[directory] = find_volume(directory.first);
   // Without stable inodes, a client's cache explains any entry on the same mount.
   const bool may_be_cached = has_unknown_inode(version) || has_unknown_inode(summary.version);
   visit_selected_entries(directory.first, pattern, [&](const fs::directory_entry& entry, uint64_t checksum) {

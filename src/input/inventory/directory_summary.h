@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "common/mount.h"
 #include "input/inventory/path_presence.h"
 
 namespace exactsplit {
@@ -38,6 +40,8 @@ struct UnlistedEntries {
   // Those of `paths` whose directory has the listed one's inode. Either it is that directory and a writer has added
   // them, or the inodes are equal by chance, as for the roots of two disks.
   PathSet equal_inode_paths;
+  // The volume of each compared directory that has another inode than the listed one.
+  std::map<SelectedPath, Volume> distinct_directories;
 };
 
 // Adds to `entries` those of `directory` with data that the listing of `summary` may have lacked, and a few that it

@@ -37,11 +37,14 @@ bool has_stable_inodes(int descriptor) {
          std::ranges::count(kFuseCifsAndSmb2, static_cast<uint32_t>(status.f_type)) == 0;
 }
 
-// Returns the part of `version` that has the form of kUnknownInode, or "".
-std::string_view find_inode_field(std::string_view version) {
-  const size_t begin = version.find(",inode=");
+// Returns the part of `version` from `prefix` through the next comma, or "".
+std::string_view find_field(std::string_view version, std::string_view prefix) {
+  const size_t begin = version.find(prefix);
   return begin == std::string_view::npos ? "" : version.substr(begin, version.find(',', begin + 1) + 1 - begin);
 }
+
+// Returns the part of `version` that has the form of kUnknownInode, or "".
+std::string_view find_inode_field(std::string_view version) { return find_field(version, ",inode="); }
 
 std::string erase_inode(std::string version) {
   const std::string_view field = find_inode_field(version);
@@ -253,13 +256,27 @@ bool may_have_same_inode(std::string_view version, std::string_view other_versio
          has_unknown_inode(other_version);
 }
 
+bool has_same_size(std::string_view version, std::string_view other_version) {
+  return find_field(version, "size=") == find_field(other_version, "size=");
+}
+
+bool is_modified_later(std::string_view version, std::string_view other_version) {
+  // The fraction has a fixed width, so the longer text is the later time, unless it precedes 1970.
+  const std::string_view time = find_field(version, ",mtime=");
+  const std::string_view other_time = find_field(other_version, ",mtime=");
+  return std::pair(time.size(), time) > std::pair(other_time.size(), other_time);
+}
+
 void check_same_version(const std::string& uri, const std::string& version, const std::string& expected_version) {
   if (is_same_version(version, expected_version)) return;
   if (is_provisional_version(version) && !is_provisional_version(expected_version))
     throw_unavailable("cannot read file {}: the server sends no ETag", quote_text(uri));
-  throw Error(is_local_uri(uri) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
-              fmt::format("cannot read file {}: it changed after it was pinned: version {}, expected {}",
-                          quote_text(uri), quote_text(version), quote_text(expected_version)));
+  const std::string message =
+      fmt::format("cannot read file {}: it changed after it was pinned: version {}, expected {}", quote_text(uri),
+                  quote_text(version), quote_text(expected_version));
+  if (uri.starts_with('/') && !may_have_same_inode(version, expected_version))
+    throw ReplacedFileError(message, uri, expected_version);
+  throw Error(is_local_uri(uri) ? ErrorKind::kUnavailable : ErrorKind::kRefused, message);
 }
 
 void check_read_permission(const std::string& uri, const std::filesystem::path& data_directory) {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "common/error.h"
 #include "common/range_set.h"
 #include "input/io/read_statistics.h"
 
@@ -87,6 +88,20 @@ bool has_unknown_inode(std::string_view version);
 
 // Returns whether two versions of file-system paths have the same inode, or either has none.
 bool may_have_same_inode(std::string_view version, std::string_view other_version);
+
+// Both compare two versions of file-system paths.
+bool has_same_size(std::string_view version, std::string_view other_version);
+bool is_modified_later(std::string_view version, std::string_view other_version);
+
+// The refusal of a shared path that has another inode than the pinned one. The file was replaced, or it is a copy that
+// only this machine has.
+struct ReplacedFileError : Error {
+  ReplacedFileError(const std::string& message, std::string file_path, std::string version)
+      : Error(ErrorKind::kRefused, message), path(std::move(file_path)), pinned_version(std::move(version)) {}
+
+  std::string path;
+  std::string pinned_version;
+};
 
 // Throws if the versions differ: kUnavailable for local://, of which another worker may have a replica, else kRefused.
 void check_same_version(const std::string& uri, const std::string& version, const std::string& expected_version);

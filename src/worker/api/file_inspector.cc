@@ -317,6 +317,19 @@ Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, 
   throw AbsentPathError(last_refusal, has_unreachable_worker);
 }
 
+nlohmann::json FileInspector::send_mount_request(const WorkerIdentity& peer, nlohmann::json request) const {
+  request["compares_mounts"] = true;
+  // The route requires this member. The job's document may have megabytes, and the peer does not need it.
+  request["job"]["input"] = nlohmann::json::object();
+  const Deadline deadline = steady_clock::now() + 2 * peer_client_.get_timeout();
+  return send_request(peer, request, &deadline);
+}
+
+bool FileInspector::is_file_mounted_elsewhere(const std::string& path, const std::string& version) const {
+  return has_peer_mounted_file(path, version, worker_directory_, 2 * peer_client_.get_timeout(),
+                               std::bind_front(&FileInspector::send_mount_request, this));
+}
+
 Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
                                              FileListMemory& memory) const {
   const Job job = parse_job(job_document);
@@ -329,14 +342,7 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
   std::vector<InputFile> files;
   const auto check_mounts = [&] {
     check_absent_paths(absent_paths, files, worker_directory_, 10 * peer_client_.get_timeout(),
-                       [&](const WorkerIdentity& peer, nlohmann::json request) {
-                         request["compares_mounts"] = true;
-                         // The route requires this member. The job's document may have megabytes, and the peer does not
-                         // need it.
-                         request["job"]["input"] = nlohmann::json::object();
-                         const Deadline deadline = steady_clock::now() + 2 * peer_client_.get_timeout();
-                         return send_request(peer, request, &deadline);
-                       });
+                       std::bind_front(&FileInspector::send_mount_request, this));
   };
   try {
     files = pin_input_snapshot(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, pin_files,
@@ -430,6 +436,10 @@ void FileInspector::delegate_batches(Inspection& inspection, const WorkerIdentit
       const nlohmann::json request{{"job", inspection.job_document}, {"uris", batch}, {"is_shared_batch", true}};
       std::vector<InputFile> files = decode_files(peer, send_request(peer, request, &inspection.peer_deadline));
       if (!std::ranges::equal(files, batch, {}, &InputFile::uri)) throw_internal("the response names other files");
+      for (const InputFile& file : files) {
+        // The peer may lack the mount, and have a copy in its mount point.
+        if (!is_uri(file.uri)) check_same_version(file.uri, fetch_file_status(file.uri, {}).version, file.version);
+      }
       std::ranges::move(files, inspection.files.begin() + begin);
       log_debug({}, "worker={} inspected file_count={}", peer.api_address, batch.size());
     }

@@ -48,6 +48,9 @@ class FileInspector {
   // for the stall timeout. build_inventory throws that at its start, but does not return while its own call blocks.
   [[nodiscard]] std::optional<Error> find_blocked_job_error(const nlohmann::json& job_document) const;
 
+  // As has_peer_mounted_file. Blocks for up to four failure timeouts.
+  [[nodiscard]] bool is_file_mounted_elsewhere(const std::string& path, const std::string& version) const;
+
  private:
   struct Inspection;
   using Deadline = std::atomic<std::chrono::steady_clock::time_point>;
@@ -68,6 +71,7 @@ class FileInspector {
   // Throws kUnavailable once `*deadline` has passed. Another thread may change it.
   [[nodiscard]] nlohmann::json send_request(const WorkerIdentity& peer, const nlohmann::json& request,
                                             const Deadline* deadline = nullptr) const;
+  [[nodiscard]] nlohmann::json send_mount_request(const WorkerIdentity& peer, nlohmann::json request) const;
   // Returns the error of a request that needs a file on which a system call of this worker is blocked.
   [[nodiscard]] std::optional<Error> find_blocked_input_error(const nlohmann::json& request) const;
   [[nodiscard]] nlohmann::json inspect_requested_files(const nlohmann::json& request, FileListMemory& memory) const;

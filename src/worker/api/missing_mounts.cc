@@ -9,6 +9,7 @@
 #include "common/canonical_json.h"
 #include "common/io_task_runner.h"
 #include "common/mount.h"
+#include "input/io/file_operation.h"
 #include "input/io/file_reader.h"
 #include "model/job.h"
 #include "worker/process/log.h"
@@ -47,14 +48,20 @@ VolumesByPath find_present_paths(const PathSet& paths) {
   return volumes;
 }
 
-// Returns the first non-empty one of the sorted `files` below the deepest ancestor of `path` that has any, or null.
+// Returns the first non-empty one of the sorted `files` below `directory`, or null.
+const InputFile* find_first_file(std::span<const InputFile> files, const std::string& directory) {
+  for (auto file = std::ranges::lower_bound(files, directory, {}, &InputFile::uri);
+       file != files.end() && file->uri.starts_with(directory); ++file) {
+    if (file->size_bytes != 0) return &*file;
+  }
+  return nullptr;
+}
+
+// Returns find_first_file of the deepest ancestor of `path` that has any, or null.
 const InputFile* find_nearest_file(std::span<const InputFile> files, std::string path) {
   while (path.size() > 1) {
     path.resize(path.rfind('/', path.size() - 2) + 1);
-    for (auto file = std::ranges::lower_bound(files, path, {}, &InputFile::uri);
-         file != files.end() && file->uri.starts_with(path); ++file) {
-      if (file->size_bytes != 0) return &*file;
-    }
+    if (const InputFile* file = find_first_file(files, path)) return file;
   }
   return nullptr;
 }
@@ -124,6 +131,23 @@ PeerComparison compare_with_peer(const AbsentPaths& absent_paths, std::span<cons
     }
     comparison.missing_paths.insert(path);
   }
+  for (const auto& [directory, volume] : response.value("distinct_directories", VolumesByPath())) {
+    const InputFile* file = find_first_file(files, directory.first);
+    if (file == nullptr || !is_mounted_below(volume, find_volume(directory.first))) continue;
+    if (!peer_versions.contains(file)) peer_versions[file] = fetch_peer_version(file->uri);
+    const std::string& peer_version = peer_versions[file];
+    if (peer_version.empty() || may_have_same_inode(peer_version, file->version)) continue;
+    // This worker's file may be a current copy.
+    if (has_same_size(peer_version, file->version) && !is_modified_later(peer_version, file->version)) continue;
+    // A link or an export can give both workers the same file, which a writer has replaced since it was pinned.
+    if (!is_same_version(find_path_version(file->uri), file->version)) continue;
+    comparison.error =
+        Error(ErrorKind::kRefused, fmt::format("cannot list input path {}: worker={} has mounted a volume there, with "
+                                               "another version of file {}; mount the "
+                                               "same files on every worker, or use local:// for copies",
+                                               quote_text(directory.first), peer.api_address, quote_text(file->uri)));
+    break;
+  }
   return comparison;
 }
 
@@ -156,12 +180,17 @@ struct PeerProgress {
 }  // namespace
 
 nlohmann::json answer_mount_request(const nlohmann::json& request) {
-  if (request.contains("pinned_uri")) return {{"version", find_path_version(request.at("pinned_uri"))}};
+  if (request.contains("pinned_uri")) {
+    const std::string path = request.at("pinned_uri");
+    const FileOperationScope scope(path);
+    return {{"version", find_path_version(path)}, {"volume", find_volume(path)}};
+  }
   UnlistedEntries entries;
   if (request.contains("cursor")) entries.cursor = request.at("cursor").get<SelectedPath>();
   for (const auto& [directory, summary] : request.at("directories").get<DirectorySummaries>())
     collect_unlisted_entries(directory, summary, entries);
   nlohmann::json response{{"equal_inode_paths", entries.equal_inode_paths}};
+  if (!entries.cursor) response["distinct_directories"] = entries.distinct_directories;
   if (entries.paths.size() == kMaxComparedPathCount) response["cursor"] = *entries.paths.rbegin();
   PathSet marker_paths = entries.paths;
   std::erase_if(marker_paths, [](const SelectedPath& path) { return !is_text_marker(path.first); });
@@ -181,7 +210,7 @@ std::vector<std::string> list_requested_paths(const nlohmann::json& request) {
 
 void check_absent_paths(const AbsentPaths& absent_paths, std::span<const InputFile> files,
                         WorkerDirectory& worker_directory, std::chrono::milliseconds timeout,
-                        const std::function<nlohmann::json(const WorkerIdentity&, nlohmann::json request)>& ask_peer) {
+                        const MountRequestSender& ask_peer) {
   const std::vector<AbsentPaths::Batch> batches = absent_paths.list_batches();
   if (batches.empty()) return;
   constexpr int kMaxAttemptCount = 20;
@@ -240,6 +269,29 @@ void check_absent_paths(const AbsentPaths& absent_paths, std::span<const InputFi
     }
     return;
   }
+}
+
+bool has_peer_mounted_file(const std::string& path, const std::string& version, WorkerDirectory& worker_directory,
+                           std::chrono::milliseconds timeout, const MountRequestSender& ask_peer) {
+  // A bind mount keeps a directory that was renamed, so the peer's file may be the stale one.
+  if (is_modified_later(find_path_version(path), version)) return false;
+  const Volume volume = find_volume(path);
+  std::vector<WorkerIdentity> peers = worker_directory.list_workers(timeout);
+  std::erase(peers, worker_directory.get_identity());
+  const Clock::time_point deadline = Clock::now() + timeout;
+  std::atomic<bool> is_mounted = false;
+  IoTaskRunner().run_parallel(peers.size(), [&](size_t index) {
+    if (is_mounted || Clock::now() > deadline) return;
+    try {
+      const nlohmann::json response = ask_peer(peers[index], {{"pinned_uri", path}});
+      if (is_same_version(response.value("version", ""), version) &&
+          is_mounted_below(response.value("volume", Volume()), volume))
+        is_mounted = true;
+    } catch (const Error& error) {
+      log_info({}, "cannot ask worker={} for file {}: {}", peers[index].api_address, quote_text(path), error.what());
+    }
+  });
+  return is_mounted;
 }
 
 }  // namespace exactsplit

@@ -2,10 +2,13 @@
 
 #include "cache/heap.h"
 #include "common/stopwatch.h"
+#include "input/io/file_reader.h"
 #include "input/io/read_statistics.h"
 #include "input/read_plan.h"
 #include "shard/bin_source.h"
 #include "store/s3_client.h"
+#include "worker/api/file_inspector.h"
+#include "worker/api/inventory_service.h"
 #include "worker/engine/crash_reporter.h"
 #include "worker/process/log.h"
 
@@ -71,9 +74,28 @@ std::function<void()> StepExecutor::guard_task(typename Lock::mutex_type& mutex,
       const Lock lock(mutex);
       if (generation == self->generation_) work();
     } catch (const std::exception& exception) {
-      self->callbacks_.post_error(token, convert_to_error(exception), shard);
+      self->post_task_error(token, exception, shard);
     }
   };
+}
+
+void StepExecutor::post_task_error(StepToken token, const std::exception& exception, RowRange shard) {
+  Error error = convert_to_error(exception);
+  if (const auto* replacement = dynamic_cast<const ReplacedFileError*>(&exception)) {
+    const std::scoped_lock lock(mount_check_mutex_);
+    try {
+      if (mount_check_token_ != token) {
+        is_mount_missing_ = resources_.services.inventory_service.get_file_inspector().is_file_mounted_elsewhere(
+            replacement->path, replacement->pinned_version);
+      }
+      mount_check_token_ = token;
+      if (is_mount_missing_)
+        error = Error(ErrorKind::kUnavailable, fmt::format("{}; this worker lacks the input's mount", error.what()));
+    } catch (const std::exception& check_error) {
+      log_info(loader_->get_job_id(), "cannot ask other workers for a replaced file: {}", check_error.what());
+    }
+  }
+  callbacks_.post_error(token, error, shard);
 }
 
 void StepExecutor::submit_task(Activity activity, StepToken token, const TileTask& task, RowRange shard,
@@ -279,7 +301,7 @@ bool StepExecutor::sum_shards(size_t first_shard_index, TileAccumulator& accumul
     try {
       add_partial(add_shard(index, accumulator, *builder), accumulator, kLocalMergeCount);
     } catch (const std::exception& exception) {
-      callbacks_.post_error(action.token, convert_to_error(exception), action.shards[index]);
+      post_task_error(action.token, exception, action.shards[index]);
       return true;
     }
     ++shard_count;
