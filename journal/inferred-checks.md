@@ -46,7 +46,7 @@ Each line is one table with two true histories.
 |---|---|---|---|
 | `x` is 1 for 80% of the treated and 20% of the control, and alone predicts the label | `x` is a region that got more offers | `x` is a click that the offer caused | Certified, unless the job names `x` |
 | The same with a date such as `order_date` | Later orders got more offers | The offer delayed the orders | The same |
-| The first half of the ids are the control | It was an earlier period | The file was sorted | Certified |
+| The first half of the ids are the control, and the rest is treated | It was an earlier period | The file was sorted | Certified |
 | 450 rows whose imbalance is within the noise | The assignment was weakly confounded | It was random | Certified |
 | The treated share and the label both rise with the id | It was a ramp-up | The ids were given after sorting by a graded outcome | Refused; `--exclude` |
 | Letters without a photo are more frequent for one `race` | `race` also shifts the label by a little | It does not | [Refused](joint-confounding.md) if the features together suggest a bias; strata resolve it |

@@ -577,6 +577,14 @@ def test_accepts_placeholder_with_one_contacted_control_row(evaluate_rows):
         "%a %b %d %Y %H:%M:%S GMT+0100 (Central European Standard Time)",  # JavaScript
         "%B %-d, %Y at %-I:%M %p",
         "%Y\u5e74%-m\u6708%-d\u65e5 %H:%M",  # Excel in Chinese or Japanese
+        "%b %d, %Y %H:%M (branch 1042 north)",
+        "%d %b %Y %H:%M:%S 0100 CET",
+        "%m/%d/%Y %H%M",
+        "%d-%m-%Y_%H-%M-%S",
+        "%Y%m%d %H",
+        "%-m/%-d/%Y %-I %p",
+        "%Y. %-m. %-d. %Hh%M",
+        "%Y%m%d%H%M%S",
     ],
 )
 @pytest.mark.parametrize(("name", "day_count"), [("contact_date", 900), ("time", 60), ("sent_at", 1)])
@@ -586,12 +594,61 @@ def test_refuses_ramp_up_along_times_in_any_export_notation(evaluate_rows, time_
     evaluate_rows(create_rows(uplift=0.2).assign(**column))
 
 
-def test_refuses_ramp_up_along_compact_times_that_init_skips(evaluate_rows, monkeypatch, cluster, tmp_path):
-    column = {"zeitpunkt": create_times(900).dt.strftime("%Y%m%dT%H%M%S")}
-    evaluate_rows(create_rows(uplift=0.2).assign(**column))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="parse_date_hour does not split these fields")
+@pytest.mark.parametrize("time_format", ["%G-W%V-%u", "%y%m%d %H:%M:%S", "%d%m%Y %H:%M"])
+def test_refuses_ramp_up_along_times_in_unparsed_notation(evaluate_rows, time_format):
+    test_refuses_ramp_up_along_times_in_any_export_notation(evaluate_rows, time_format, "created_at", 900)
+
+
+@pytest.mark.parametrize("name", ["signup_date", "time"])
+@pytest.mark.parametrize(
+    ("time_format", "placeholder"),
+    [
+        ("%Y%m%d %H:%M:%S", "00000000 00:00:00"),
+        ("%Y:%m:%d %H:%M:%S", "0000:00:00 00:00:00"),
+        ("%Y%m%dT%H%M%S", "not yet"),
+    ],
+)
+def test_accepts_invalid_timestamp_in_rows_without_the_event(evaluate_rows, name, time_format, placeholder):
+    rows = create_rows(uplift=0.2)
+    has_signup = (rows.accepted == 1) | (np.random.default_rng(5).random(ROW_COUNT) < 0.3)
+    times = create_times(120).dt.strftime(time_format)
+    evaluate_rows(rows.assign(**{name: times.where(has_signup, placeholder)}))
+    rows = create_ramp_up().assign(**{name: times.where(ROW_INDICES % 4 > 0, placeholder)})
+    assert f'depends on column "{name}"' in evaluate_rows(rows, exit_code=2)
+
+
+@pytest.mark.parametrize("file_argument", ["tables", "csv_tables"])
+@pytest.mark.parametrize("time_format", ["%Y%m%d", "%Y%m%d%H%M%S"])
+def test_refuses_weekend_allocation_along_numeric_dates(evaluate_rows, time_format, file_argument):
+    times = create_times(120)
+    is_weekend = times.dt.dayofweek >= 5
+    column = {"contact_date": times.dt.strftime(time_format).astype(int)}
+    rows = create_rows(0.3 + 0.5 * is_weekend, 0.2 + 0.3 * is_weekend).assign(**column)
+    assert 'depends on column "contact_date"' in evaluate_rows(rows, exit_code=2, file_argument=file_argument)
+    evaluate_rows(create_rows(uplift=0.2).assign(**column), file_argument=file_argument)
+
+
+def list_drafted_check_columns(cluster, directory, rows):
+    write_job(directory, {}, [pa.table(rows)])
     options = ["--label=accepted", "--treatment=offer", "--control=0", *cluster.arguments]
-    job = json.loads(run_command("init", tmp_path / "data", *options).stdout)
-    assert job["treatment"].get("check_columns") == ["zeitpunkt"]
+    return json.loads(run_command("init", directory / "data", *options).stdout)["treatment"].get("check_columns", [])
+
+
+def test_init_does_not_check_dated_identifier_of_treated_rows(cluster, tmp_path):
+    rows = create_rows(uplift=0.2)
+    codes = create_times(240).dt.strftime("%Y%m%d") + [f"-{index % 50:04}" for index in ROW_INDICES]
+    assert list_drafted_check_columns(cluster, tmp_path, rows.assign(voucher_code=codes.where(rows.offer == 1))) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="init does not distinguish them from dated identifiers")
+def test_init_checks_compact_times(cluster, tmp_path):
+    rows = create_rows(uplift=0.2).assign(zeitpunkt=create_times(900).dt.strftime("%Y%m%dT%H%M%S"))
+    assert list_drafted_check_columns(cluster, tmp_path, rows) == ["zeitpunkt"]
+
+
+def test_refuses_ramp_up_along_checked_compact_times(evaluate_rows, monkeypatch):
+    column = {"zeitpunkt": create_times(900).dt.strftime("%Y%m%dT%H%M%S")}
     monkeypatch.setitem(JOB["treatment"], "check_columns", ["zeitpunkt"])
     evaluate_rows(create_rows(uplift=0.2).assign(**column))
     rows = create_rows(0.25 + 0.5 * ROW_INDICES / ROW_COUNT, 0.15 + 0.3 * ROW_INDICES / ROW_COUNT)
@@ -614,14 +671,67 @@ def test_accepts_treated_rows_that_were_contacted_in_one_week(evaluate_rows):
     evaluate_rows(rows.assign(contact_date=np.datetime64("2026-01-05") + day_offsets))
 
 
-MAY_BE_LATER_CONTACTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="delayed contacts are the same")
+PERIOD_COLUMNS = {
+    "date": DATES,
+    "experiment_date": DATES,
+    "birth_date": DATES,
+    "age": 18 + ROW_INDICES // 200,
+    "quarter": 1 + ROW_INDICES // 2400,
+    "loan_id": ROW_INDICES,
+    "application_no": ORDER_COLUMNS["reference"],
+    "contact_date": DATES,
+    "nummer": ROW_INDICES,
+}
 
 
-@pytest.mark.parametrize("name", ["date", pytest.param("contact_date", marks=MAY_BE_LATER_CONTACTS)])
-def test_refuses_short_pilot_before_full_rollout(evaluate_rows, name):
-    is_late = ROW_INDICES >= ROW_COUNT // 5
-    rows = create_rows(np.where(is_late, 1, 0.5), np.where(is_late, 0.5, 0.2)).assign(**{name: DATES})
-    assert f'depends on column "{name}"' in evaluate_rows(rows, exit_code=2)
+def check_allocation_change(evaluate_rows, name, early_fraction, shares):
+    is_late = early_fraction * ROW_COUNT <= ROW_INDICES
+    rows = create_rows(np.where(is_late, shares[1], shares[0]), np.where(is_late, 0.5, 0.2))
+    assert f'depends on column "{name}"' in evaluate_rows(rows.assign(**{name: PERIOD_COLUMNS[name]}), exit_code=2)
+
+
+@pytest.mark.parametrize("name", PERIOD_COLUMNS)
+def test_refuses_control_period_before_short_experiment(evaluate_rows, name):
+    check_allocation_change(evaluate_rows, name, 0.8, (0, 0.5))
+    evaluate_rows(create_rows(0.1, 0.1 + 0.4 * ROW_INDICES / ROW_COUNT, 0.3).assign(**{name: PERIOD_COLUMNS[name]}))
+
+
+@pytest.mark.parametrize(
+    "placeholder", [-1, 999, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="0 may be an earlier period"))]
+)
+@pytest.mark.parametrize("name", ["age", "quarter"])
+def test_accepts_attribute_that_only_treated_rows_have(evaluate_rows, name, placeholder):
+    rows = create_rows(uplift=0.2)
+    evaluate_rows(rows.assign(**{name: np.where(rows.offer, PERIOD_COLUMNS[name], placeholder)}))
+
+
+def test_accepts_control_pool_that_precedes_the_other_rows(evaluate_rows):
+    rows = create_rows(np.where(ROW_INDICES < 0.8 * ROW_COUNT, 0, 0.5), uplift=0.3)
+    evaluate_rows(rows.assign(loan_id=ROW_INDICES))
+
+
+@pytest.mark.parametrize("name", PERIOD_COLUMNS)
+def test_refuses_switch_from_control_to_treatment(evaluate_rows, request, name):
+    if name in {"loan_id", "application_no", "contact_date", "nummer"}:
+        request.applymarker(pytest.mark.xfail(strict=True, reason="sorted rows or delayed contacts are the same"))
+    check_allocation_change(evaluate_rows, name, 0.6, (0, 1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pilot before a full rollout has the same rows")
+def test_accepts_identifier_of_rows_sorted_by_contact(evaluate_rows):
+    is_reachable = np.random.default_rng(1).random(ROW_COUNT) < 0.9
+    rows = create_rows(0.9, uplift=0.3 * is_reachable)
+    row_order = np.argsort(is_reachable & (rows.offer == 1), kind="stable")
+    evaluate_rows(rows.iloc[row_order].assign(loan_id=ROW_INDICES))
+
+
+@pytest.mark.parametrize("name", PERIOD_COLUMNS)
+def test_refuses_short_pilot_before_full_rollout(evaluate_rows, request, name):
+    if name in {"contact_date", "nummer"}:
+        request.applymarker(
+            pytest.mark.xfail(strict=True, raises=AssertionError, reason="the column may record contacts")
+        )
+    check_allocation_change(evaluate_rows, name, 0.2, (0.5, 1))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a text may also be an identifier or a pilot's date")

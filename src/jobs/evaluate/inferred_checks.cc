@@ -23,15 +23,22 @@ std::vector<ColumnStatistics> read_statistics(const ResultEntries& decision,
   return columns;
 }
 
-// Returns nullopt unless `column` may_have_timestamps, and would be checked if they were ISO 8601.
+// Returns nullopt unless `column` may have timestamps, and would be checked if they were ISO 8601.
 std::optional<InferredColumn> infer_timestamp_conversion(const ColumnStatistics& column, bool is_named) {
   const bool is_assignment_date = column.has_assignment_date_name();
   const bool precedes_treatment =
       (is_assignment_date || column.precedes_treatment()) && !column.nearly_determines_label();
-  if ((!is_named && !precedes_treatment) || !column.may_have_timestamps()) return std::nullopt;
-  const std::optional<DateOrder> date_order = infer_date_order(column.text_examples);
+  std::optional<DateOrder> date_order;
+  if ((is_named || precedes_treatment) && column.may_have_timestamps()) {
+    date_order = infer_date_order(column.text_examples);
+  } else if (precedes_treatment && !is_named && !column.is_independent_of_treatment() &&
+             column.may_have_numeric_timestamps()) {
+    date_order = DateOrder::kYearFirst;  // The excluded columns are compared bin by bin anyway.
+  }
   if (!date_order) return std::nullopt;
-  return InferredColumn{.may_record_treatment = !is_assignment_date, .date_order = date_order};
+  return InferredColumn{.may_record_treatment = !is_assignment_date && !column.is_independent_of_treatment(),
+                        .date_order = date_order,
+                        .uses_timestamp_keys = true};
 }
 
 [[noreturn]] void throw_dependent_rows(std::string_view finding, std::string_view remedy) {
@@ -99,9 +106,11 @@ void InferredChecks::apply_profile_decision(const ResultEntries& decision) {
         trailing_run_index || date_order || (!is_named && (column.has_serial_numbers() || precedes_treatment));
     if (has_default_check || varying_run_index) {
       allocation_check_.column_names.push_back(column.name);
-      allocation_check_.inferred_columns[column.name] = {.may_record_treatment = !column.has_assignment_dates(),
-                                                         .serial_run_index = serial_run_index,
-                                                         .date_order = date_order};
+      allocation_check_.inferred_columns[column.name] = {
+          .may_record_treatment = !column.is_independent_of_treatment(),
+          .may_record_contact = precedes_treatment || !column.is_named_identifier(),
+          .serial_run_index = serial_run_index,
+          .date_order = date_order};
       InferredColumn alternative = allocation_check_.inferred_columns[column.name];
       // In "837261-002", the allocation may depend on either number.
       if (has_default_check) {

@@ -62,7 +62,7 @@ class InferredChecks {
   ColumnCheck allocation_check_;
   // The serial numbers of allocation_check_ that repeat within no treatment.
   std::map<std::string, InferredColumn> numbering_columns_;
-  // Those that may_have_timestamps. They are checked as times in addition to their conversions in allocation_check_.
+  // Those that may have timestamps. They are checked as times in addition to their conversions in allocation_check_.
   std::map<std::string, InferredColumn> timestamp_columns_;
   std::vector<std::string> holdout_columns_;  // Possible identifiers that repeat in the whole input.
   JobContext training_context_;               // With the policy's filter.

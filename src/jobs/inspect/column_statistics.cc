@@ -229,8 +229,12 @@ bool ColumnStatistics::has_dates() const {
 
 bool ColumnStatistics::may_have_timestamps() const {
   if (text_count < number_count || has_dates() || is_named_identifier()) return false;
-  // 60% of the numbers in identifiers such as "20250106-0012" are valid times, so a majority does not suffice.
-  return std::cmp_greater(4 * std::ranges::count_if(text_examples, resembles_timestamp), 3 * text_examples.size());
+  return std::cmp_greater(2 * std::ranges::count_if(text_examples, resembles_timestamp), text_examples.size());
+}
+
+bool ColumnStatistics::may_have_numeric_timestamps() const {
+  static const std::regex pattern(R"(((19|20)\d\d|9999)(0[1-9]|1[0-2])(\d\d){1,4})");
+  return text_count < number_count && !has_date_type && !is_named_identifier() && std::regex_match(maximum, pattern);
 }
 
 // Seconds and milliseconds are too small to tell from quantities, so they become features and are checked as such.
@@ -374,15 +378,20 @@ bool ColumnStatistics::precedes_treatment() const {
       "(date|date ?time|timestamp|ts|dt|ds|at|on|day|week|month|year "
       "?month|quarter|year|period|wave|phase|batch|cohort)"
       "( (id|no|number|utc))? $");
-  static const NamePattern attribute_pattern("^ (age|sex|gender|race|ethnicity|dob) $");
-  return time_pattern.matches_name(name) || attribute_pattern.matches_name(name) || has_assignment_dates();
+  return time_pattern.matches_name(name) || is_independent_of_treatment();
+}
+
+bool ColumnStatistics::is_independent_of_treatment() const {
+  static const NamePattern pattern(
+      "^ (age|sex|gender|race|ethnicity|dob|birth ?(date|day|year)|month|year ?month|quarter|year) $");
+  return pattern.matches_name(name) || has_assignment_dates();
 }
 
 bool ColumnStatistics::has_assignment_dates() const { return has_dates() && has_assignment_date_name(); }
 
 bool ColumnStatistics::has_assignment_date_name() const {
   static const NamePattern pattern(
-      "^ ((assign(ed|ment)?|randomi[sz](ed|ation)|enroll?(ed|ment)|application|sign ?up|creat(ed|ion)) ?)?"
+      "^ ((assign(ed|ment)?|randomi[sz](ed|ation)|enroll?(ed|ment)|experiment|application|sign ?up|creat(ed|ion)) ?)?"
       "(date|date ?time|time|timestamp|ts|dt|ds|at|on|day|week|month)( utc)? $");
   return pattern.matches_name(name);
 }
@@ -390,7 +399,7 @@ bool ColumnStatistics::has_assignment_date_name() const {
 bool ColumnStatistics::nearly_determines_label() const { return label_accuracy_percent >= kMinLeakageAccuracyPercent; }
 
 bool ColumnStatistics::may_confound() const {
-  return (has_protected_name(name) || has_dates() || may_have_timestamps()) && !nearly_determines_label();
+  return (has_protected_name(name) || has_dates()) && !nearly_determines_label();
 }
 
 std::string ColumnStatistics::find_defect(uint64_t row_count) const {

@@ -45,6 +45,8 @@ struct ColumnStatistics {
   [[nodiscard]] bool has_dates() const;
   // Returns whether the texts match resembles_timestamp although has_dates is false. They may also be identifiers.
   [[nodiscard]] bool may_have_timestamps() const;
+  // Returns whether the largest number is like 20250106 or 20250106093000.
+  [[nodiscard]] bool may_have_numeric_timestamps() const;
   // Returns whether the name is that of an identifier or a serial number.
   [[nodiscard]] bool is_named_identifier() const;
   // Returns whether fractions or the name rule out an identifier.
@@ -73,6 +75,8 @@ struct ColumnStatistics {
   [[nodiscard]] bool has_close_large_integers() const;
   // Returns whether the name rules out an effect of the treatment: a time of assignment, or an attribute such as age.
   [[nodiscard]] bool precedes_treatment() const;
+  // Returns whether the name also rules out that the column records the treatment, as `wave` or `contact_date` may.
+  [[nodiscard]] bool is_independent_of_treatment() const;
   // Returns whether the column holds dates, and its name also rules out that only some treatments have a real one.
   [[nodiscard]] bool has_assignment_dates() const;
   // The condition of has_assignment_dates on the name.

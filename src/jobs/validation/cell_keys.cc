@@ -64,6 +64,13 @@ CellKey convert_serial_text(std::string_view text, int run_index) {
   return convert_text(digits.substr(digits.size() - std::min(digits.size(), kMaxDigitCount)), '.');
 }
 
+// Returns nullopt unless `number` is YYYYMMDD, followed by up to six digits of a time.
+std::optional<Timestamp> parse_compact_number(double number) {
+  if (number < 1e7 || number >= 1e14) return std::nullopt;
+  const fmt::format_int digits(static_cast<int64_t>(number));
+  return parse_date_hour({digits.data(), digits.size()}, DateOrder::kYearFirst);
+}
+
 class CellKeySink final : public ColumnSink {
  public:
   using TextConversion = std::function<CellKey(std::string_view text, char decimal_separator)>;
@@ -175,6 +182,21 @@ void read_date_keys(const Dataset& dataset, const std::string& column_name, RowR
   };
   CellKeySink sink(consume, {}, convert);
   dataset.read_cells(column_name, rows, sink);
+}
+
+void read_timestamp_keys(const Dataset& dataset, const std::string& column_name, RowRange rows, DateOrder order,
+                         const CellKeyConsumer& consume) {
+  const auto convert_key = [placeholder_key = compute_text_key("0000-00-00")](CellKey key) {
+    const CellKind kind = get_cell_kind(key);
+    if (kind == CellKind::kMissing || kind == CellKind::kTime) return key;
+    const auto time = kind == CellKind::kNumber ? parse_compact_number(decode_number_key(key)) : std::nullopt;
+    return time ? convert_time(*time) : placeholder_key;
+  };
+  read_date_keys(dataset, column_name, rows, order, [&](uint64_t offset, std::span<const CellKey> keys) {
+    std::array<CellKey, kMaxCellKeyBatchRows> converted_keys;
+    std::ranges::transform(keys, converted_keys.begin(), convert_key);
+    consume(offset, std::span(converted_keys).first(keys.size()));
+  });
 }
 
 }  // namespace exactsplit

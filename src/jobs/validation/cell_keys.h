@@ -53,4 +53,9 @@ void read_serial_keys(const Dataset& dataset, const std::string& column_name, Ro
 void read_date_keys(const Dataset& dataset, const std::string& column_name, RowRange rows, DateOrder order,
                     const CellKeyConsumer& consume);
 
+// As read_date_keys, but also for numbers such as 20250106 and 20250106093000. Any other cell that is not missing has
+// the key of a placeholder.
+void read_timestamp_keys(const Dataset& dataset, const std::string& column_name, RowRange rows, DateOrder order,
+                         const CellKeyConsumer& consume);
+
 }  // namespace exactsplit

@@ -57,7 +57,8 @@ std::optional<Bytes> check_inferred_bins(const std::string& column_name, const I
   if (bins.empty()) return std::nullopt;
   std::vector<ClassCounts> groups;
   const auto is_confounded = [&groups] { return !groups.empty() && compute_confounding_excess(groups); };
-  if (!column.may_record_treatment || has_randomized_ranges(bins, kRangeCount)) {
+  if (!column.may_record_treatment || has_randomized_ranges(bins, kRangeCount) ||
+      has_short_experiment(bins, kRangeCount, /*may_have_rollout=*/!column.may_record_contact)) {
     for (KeyBin& range : merge_into_ranges(bins, kRangeCount)) groups.push_back(std::move(range.counters));
   }
   // An allocation may also differ on single days, such as weekends.
@@ -169,7 +170,9 @@ class ColumnCheckStep final : public Step {
     const std::optional<InferredColumn>& column = tiles_[tile_index].inferred_column;
     if (!column) return "named";
     if (column->serial_run_index) return std::to_string(*column->serial_run_index);
-    return column->date_order ? fmt::format("date{}", fmt::underlying(*column->date_order)) : "inferred";
+    if (!column->date_order) return "inferred";
+    return fmt::format("{}{}", column->uses_timestamp_keys ? "timestamp" : "date",
+                       fmt::underlying(*column->date_order));
   }
 
   [[nodiscard]] CacheKey get_cache_key(uint32_t tile_index, RowRange shard) const {
@@ -228,7 +231,9 @@ class ColumnCheckStep final : public Step {
 void InferredColumn::read_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                                const CellKeyConsumer& consume) const {
   if (serial_run_index) return read_serial_keys(dataset, column_name, rows, *serial_run_index, consume);
-  if (date_order) return read_date_keys(dataset, column_name, rows, *date_order, consume);
+  if (date_order)
+    return (uses_timestamp_keys ? read_timestamp_keys : read_date_keys)(dataset, column_name, rows, *date_order,
+                                                                        consume);
   read_cell_keys(dataset, column_name, rows, consume);
 }
 

@@ -16,8 +16,10 @@ namespace exactsplit {
 // A column that is checked although the user did not name it, so only a finding without another explanation counts.
 struct InferredColumn {
   bool may_record_treatment = true;  // As row numbers do that were given after sorting by the treatment or the label.
+  bool may_record_contact = true;    // As a date does that only the contacted rows among the treated ones have.
   std::optional<int> serial_run_index;  // If set, its cells are read by read_serial_keys.
   std::optional<DateOrder> date_order;  // If set, they are read by read_date_keys.
+  bool uses_timestamp_keys = false;     // If true, by read_timestamp_keys. Requires date_order.
 
   void read_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                  const CellKeyConsumer& consume) const;

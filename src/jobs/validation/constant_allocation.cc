@@ -65,6 +65,42 @@ bool is_randomized_range(BinSpan bins) {
   return is_mixed([](CountSpan counts) { return count_treatment_rows(counts, 0); }) && is_mixed(count_positives);
 }
 
+// Returns the class counts of the control if `is_control`, and otherwise their sums over the other treatments.
+ClassCounts sum_group(CountSpan counts, bool is_control) {
+  if (is_control) return {counts[0], counts[1]};
+  ClassCounts treated_counts(2);
+  for (size_t index = 2; index < counts.size(); ++index) treated_counts[index % 2] += counts[index];
+  return treated_counts;
+}
+
+// Returns the length of the longest prefix of `bins` that has 99% of its rows in the group of `is_control`.
+size_t count_leading_bins(const std::ranges::range auto& bins, bool is_control) {
+  constexpr uint64_t kMinRowsPerException = 100;
+  uint64_t row_count = 0;
+  uint64_t exception_count = 0;
+  size_t bin_count = 0;
+  size_t leading_bin_count = 0;
+  for (const KeyBin& bin : bins) {
+    ++bin_count;
+    row_count += count_rows(bin.counters);
+    exception_count += count_rows(sum_group(bin.counters, !is_control));
+    if (kMinRowsPerException * exception_count <= row_count) leading_bin_count = bin_count;
+  }
+  return leading_bin_count;
+}
+
+// Returns whether the positive rate of `part` differs from that of the rest of `totals`, at |z| >= 3.
+bool has_other_positive_rate(CountSpan part, CountSpan totals) {
+  constexpr double kMinChiSquare = 9;
+  const auto part_row_count = static_cast<double>(count_rows(part));
+  const auto row_count = static_cast<double>(count_rows(totals));
+  if (part_row_count == 0) return false;
+  const double rate = static_cast<double>(count_positives(totals)) / row_count;
+  const double deviation = static_cast<double>(count_positives(part)) - rate * part_row_count;
+  const double variance = rate * (1 - rate) * part_row_count * (1 - part_row_count / row_count);
+  return variance > 0 && deviation * deviation >= kMinChiSquare * variance;
+}
+
 }  // namespace
 
 ClassCounts sum_bins(std::span<const KeyBin> bins) {
@@ -84,6 +120,25 @@ bool has_randomized_ranges(std::span<const KeyBin> bins, uint64_t range_count) {
     if (is_randomized_range({begin, std::exchange(end, begin)})) randomized_row_count += count_rows(range.counters);
   }
   return 4 * randomized_row_count >= count_rows(sum_bins(bins));
+}
+
+bool has_short_experiment(std::span<const KeyBin> bins, uint64_t range_count, bool may_have_rollout) {
+  const auto count_period_bins = [may_have_rollout](const auto& ordered_bins) {
+    return std::max(count_leading_bins(ordered_bins, true),
+                    may_have_rollout ? count_leading_bins(ordered_bins, false) : 0);
+  };
+  const size_t leading_bin_count = count_period_bins(bins);
+  const size_t period_bin_count = leading_bin_count + count_period_bins(bins | std::views::reverse);
+  if (period_bin_count >= bins.size()) return false;
+  const BinSpan experiment_bins = bins.subspan(leading_bin_count, bins.size() - period_bin_count);
+  const ClassCounts experiment_counts = sum_bins(experiment_bins);
+  const ClassCounts totals = sum_bins(bins);
+  const auto has_other_rate = [&](bool is_control) {
+    return has_other_positive_rate(sum_group(experiment_counts, is_control), sum_group(totals, is_control));
+  };
+  return 2 * count_rows(experiment_counts) <= count_rows(totals) &&
+         has_randomized_ranges(experiment_bins, range_count) &&
+         (has_other_rate(true) || (may_have_rollout && has_other_rate(false)));
 }
 
 RangeAdvice find_constant_allocation(std::string_view column_name, std::span<const KeyBin> bins) {

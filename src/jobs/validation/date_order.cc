@@ -4,15 +4,15 @@
 #include <array>
 #include <charconv>
 #include <chrono>
-#include <regex>
 #include <vector>
 
 #include "input/date_text.h"
 #include "input/digit_runs.h"
-#include "model/text.h"
 
 namespace exactsplit {
 namespace {
+
+constexpr std::array kDateOrders = {DateOrder::kYearFirst, DateOrder::kMonthFirst, DateOrder::kDayFirst};
 
 // `word` has only lowercase ASCII letters.
 bool contains_word(std::string_view text, std::string_view word) {
@@ -37,24 +37,23 @@ unsigned parse_field(std::string_view digits) {
   return value;
 }
 
+// Returns whether the first digits of `text` are the hour of a time, and no year as in "06JAN25:09:30".
+bool begins_with_time(std::string_view text) {
+  const std::string_view digits = find_digit_run(text, 0);
+  const std::string_view prefix(text.begin(), digits.begin());
+  return digits.size() <= 2 && (prefix.empty() || prefix.ends_with(' ')) &&
+         std::string_view(digits.end(), text.end()).starts_with(':');
+}
+
 }  // namespace
 
 bool resembles_timestamp(std::string_view text) {
-  // Applied in this order, they convert a notation to one of resembles_date.
-  static const std::array<std::pair<std::regex, const char*>, 5> replacements = {{
-      {std::regex(R"(^\[| \(.*)"), ""},  // The bracket of a web server's log, and JavaScript's name of the time zone.
-      {std::regex(" +"), " "},
-      {std::regex(R"(^(\d{4})年(\d\d?)月(\d\d?)日 ?)"), "$1-$2-$3 "},
-      {std::regex(R"((\d),? \D{1,8}(\d\d?:\d\d))"), "$1 $2"},  // A word before the time, such as "at".
-      {std::regex(R"(^(\d{4})([-._:]?)(\d\d)\2(\d\d)[-_T: ]?(?:[01]\d|2[0-3]|\d(?=:))[-._:]?[0-5]\d)"
-                  R"((?:[-._:]?[0-5]\d(?:[.,_]?\d{3}|[.,]\d+)?)?(?:[-+]\d\d:?(?:\d\d)?|Z|UTC|[AP]M| .*)?$)"),
-       "$1-$3-$4"},
-  }};
-  constexpr size_t kMaxTimestampBytes = 128;  // Bounds the recursion of std::regex.
-  std::string converted_text(text.substr(0, kMaxTimestampBytes));
-  for (const auto& [pattern, format] : replacements)
-    converted_text = std::regex_replace(converted_text, pattern, format);
-  return resembles_date(trim_text(converted_text));
+  // Three short numbers may be a version, so a year of four digits or a fourth number is required.
+  const auto get_run = [text](int index) { return find_digit_run(text, index); };
+  const bool has_enough_digits = get_run(0).size() >= 4 || get_run(1).size() == 4 || get_run(2).size() == 4 ||
+                                 get_run(3).data() != get_run(2).data();
+  return has_enough_digits && !begins_with_time(text) &&
+         std::ranges::any_of(kDateOrders, [text](DateOrder order) { return parse_date_hour(text, order).has_value(); });
 }
 
 std::optional<Timestamp> parse_date_hour(std::string_view text, DateOrder order) {
@@ -71,8 +70,7 @@ std::optional<Timestamp> parse_date_hour(std::string_view text, DateOrder order)
   const std::string_view words(text.begin(), find_digit_run(text, -1).end());
   const std::string_view last_word = words.substr(words.rfind(' ') + 1);
   const bool ends_with_year = month != 0 && last_word.size() == 4 && find_digit_run(last_word, 0) == last_word;
-  const std::string_view last_field =
-      ends_with_year && text.find(':') != std::string_view::npos ? last_word : take_field();
+  const std::string_view last_field = ends_with_year && begins_with_time(text) ? last_word : take_field();
   if (last_field.empty()) return std::nullopt;
   const bool is_year_first = first_field.size() == 4 || (last_field.size() < 4 && order == DateOrder::kYearFirst);
   const std::string_view year_field = is_year_first ? first_field : last_field;
@@ -96,7 +94,7 @@ std::optional<Timestamp> parse_date_hour(std::string_view text, DateOrder order)
 std::optional<DateOrder> infer_date_order(std::span<const std::string> texts) {
   std::optional<DateOrder> best_order;
   std::pair<size_t, Timestamp> best_score;
-  for (const DateOrder order : {DateOrder::kYearFirst, DateOrder::kMonthFirst, DateOrder::kDayFirst}) {
+  for (const DateOrder order : kDateOrders) {
     std::vector<Timestamp> times;
     for (const std::string& text : texts) {
       const std::optional<Timestamp> time = parse_date_hour(text, order);

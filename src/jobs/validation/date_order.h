@@ -14,8 +14,8 @@ namespace exactsplit {
 // order, so it may be inferred. No row or value depends on it.
 enum class DateOrder : uint8_t { kYearFirst, kMonthFirst, kDayFirst };
 
-// As resembles_date, but also for notations such as "20250106_0930" and "[06/Jan/2025:09:30:00 +0000]". An identifier
-// such as "20250106-0012" matches too, so the result may add a check, but must not decide a row. Thread-safe.
+// Returns whether the first numbers of `text` are a valid date, with any separators. An identifier such as
+// "20250106-0012" matches too, so the result may add a check, but must not decide a row. Thread-safe.
 bool resembles_timestamp(std::string_view text);
 
 // Returns the hour of a text in a notation of resembles_timestamp, ignoring its time zone. A year of four

@@ -42,13 +42,13 @@ bool has_control_and_treated_rows(CountSpan counts) {
   return control_row_count > 0 && control_row_count < count_rows(counts);
 }
 
-// Returns whether `bin` has treated rows, and either only one label or all control rows of `totals`. The latter does
+// Returns whether `bin` has treated rows and only one label, or all control rows of `totals`. The latter does
 // not suffice for 0, which may be an experiment that preceded a full rollout.
 bool records_treatment_or_label(const KeyBin& bin, CountSpan totals) {
   const CountSpan counts = bin.counters;
   const uint64_t control_row_count = count_treatment_rows(counts, 0);
-  if (control_row_count == count_rows(counts)) return false;
-  if (count_positives(counts) == 0 || count_positives(counts) == count_rows(counts)) return true;
+  const bool has_one_label = count_positives(counts) == 0 || count_positives(counts) == count_rows(counts);
+  if (has_one_label && control_row_count < count_rows(counts)) return true;
   return control_row_count == count_treatment_rows(totals, 0) && bin.first_key != compute_text_key("0");
 }
 
