@@ -82,6 +82,7 @@ class MonitoredStore final : public Store {
   void remove(const std::string& key) override { store_->remove(key); }
   void check_put_if_absent() override { store_->check_put_if_absent(); }
   void check_readable() override { store_->check_readable(); }
+  [[nodiscard]] uint32_t get_backoff_factor() const override { return store_->get_backoff_factor(); }
 
   void check_failed_calls() override {
     std::unique_lock lock(mutex_);

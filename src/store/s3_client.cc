@@ -23,6 +23,7 @@
 #include "store/s3_http_client.h"
 #include "store/s3_sdk.h"
 #include "store/span_stream.h"
+#include "store/throttling_monitor.h"
 
 namespace exactsplit {
 namespace {
@@ -35,7 +36,7 @@ constexpr std::chrono::milliseconds kInitialBackoff{20};
 constexpr std::chrono::milliseconds kMaxBackoff{1000};
 // Paced requests use all of a server's rate, so a longer backoff would not make an unpaced retry likelier to succeed.
 constexpr std::chrono::milliseconds kFastRetryBackoff{40};
-constexpr int kMaxFastRetryCount = 30;
+constexpr int kFastRetriesPerPacedSuccess = 2;
 // A further attempt may have refreshed credentials, or a clock that the SDK has corrected from the response.
 constexpr int kMaxDenialCount = 3;
 // If a server denies requests at random, a denial is followed by a success with a probability of at most 1/4.
@@ -188,6 +189,12 @@ uint64_t compute_page_checksum(const s3::ListObjectsV2Result& page) {
   return checksum;
 }
 
+// The store may retry sooner while the input's requests succeed, because those may use the server's whole rate.
+std::shared_ptr<RetryBudget> get_process_retry_budget() {
+  static const auto* const budget = new std::shared_ptr(std::make_shared<RetryBudget>());
+  return *budget;
+}
+
 }  // namespace
 
 class S3Client::Implementation {
@@ -203,7 +210,6 @@ class S3Client::Implementation {
     auto deadline = std::chrono::steady_clock::now() + options_.timeout;
     int denial_count = 0;
     int slow_attempt_count = 0;
-    int fast_retry_count = 0;
     for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
       const Aws::S3::S3Client& client = get_sdk_client(bucket);
       credentials_->refresh_credentials();
@@ -212,6 +218,7 @@ class S3Client::Implementation {
       auto outcome = send_attempt(client);
       if (outcome.IsSuccess()) {
         pacer.record_success();
+        options_.retry_budget->add_tokens(options_.is_paced ? kFastRetriesPerPacedSuccess : 1);
         ++success_count_;
         return outcome;
       }
@@ -222,8 +229,11 @@ class S3Client::Implementation {
         pacer.record_throttling();
         throttling_end_time_ = std::chrono::steady_clock::now() + kThrottlingDuration;
         deadline = std::max(deadline, pacer.get_last_success_time() + options_.timeout);
-      } else if (is_throttling(error) && ++fast_retry_count <= kMaxFastRetryCount) {
-        backoff = std::min(backoff, kFastRetryBackoff);
+      } else if (is_throttling(error)) {
+        throttling_monitor_.record_throttling(std::chrono::steady_clock::now());
+        const std::chrono::milliseconds min_backoff = kInitialBackoff * get_backoff_factor();
+        backoff = options_.retry_budget->try_acquire_token() ? std::min(backoff, kFastRetryBackoff)
+                                                             : std::max(backoff, min_backoff);
       }
       const bool has_moved = &get_sdk_client(bucket, find_bucket_region(error)) != &client;
       const bool may_retry = has_moved || (is_denial(error) ? ++denial_count < max_denial_count : is_transient(error));
@@ -321,6 +331,9 @@ class S3Client::Implementation {
 
   [[nodiscard]] bool is_throttled() const { return std::chrono::steady_clock::now() < throttling_end_time_.load(); }
   [[nodiscard]] uint64_t get_success_count() const { return success_count_; }
+  [[nodiscard]] uint32_t get_backoff_factor() const {
+    return throttling_monitor_.get_backoff_factor(std::chrono::steady_clock::now());
+  }
 
   std::optional<s3::HeadObjectResult> send_head(const S3Location& location) {
     const auto request = create_request<s3::HeadObjectRequest>(location);
@@ -381,6 +394,7 @@ class S3Client::Implementation {
   bool uses_plain_http_ = false;  // Set under scheme_flag_.
   std::atomic<std::chrono::steady_clock::time_point> throttling_end_time_;
   std::atomic<uint64_t> success_count_ = 0;
+  ThrottlingMonitor throttling_monitor_;
   std::mutex mutex_;
   std::shared_ptr<S3CredentialsProvider> credentials_;  // Constant after the first call of get_sdk_client.
   std::set<std::string> confirmed_denials_;
@@ -544,18 +558,20 @@ double S3Client::get_rate_limit(const std::string& bucket) {
 
 bool S3Client::is_throttled() const { return implementation_->is_throttled(); }
 
+uint32_t S3Client::get_backoff_factor() const { return implementation_->get_backoff_factor(); }
+
 uint32_t S3Client::get_requests_per_read() { return implementation_->needs_confirmation() ? 2 : 1; }
 
 uint64_t S3Client::get_success_count() const { return implementation_->get_success_count(); }
 
 S3Client& get_s3_client() {
   // Never destroyed: the SDK's static state may be destroyed first, and other threads may have requests in progress.
-  static auto* const client = new S3Client({.confirms_responses = true});
+  static auto* const client = new S3Client({.confirms_responses = true, .retry_budget = get_process_retry_budget()});
   return *client;
 }
 
 S3Client& get_s3_store_client() {
-  static auto* const client = new S3Client({.is_paced = false});
+  static auto* const client = new S3Client({.is_paced = false, .retry_budget = get_process_retry_budget()});
   return *client;
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "store/retry_budget.h"
 
 namespace exactsplit {
 
@@ -49,6 +50,8 @@ struct S3Options {
   // Whether a read over plain HTTP is repeated until two consecutive responses agree. It throws kUnavailable if none
   // do, except for a listing, whose objects may keep changing. A write is repeated if its status would refuse it.
   bool confirms_responses = false;
+  // Limits the retries with a short backoff of a client that is not paced. Clients may share it.
+  std::shared_ptr<RetryBudget> retry_budget = std::make_shared<RetryBudget>();
 };
 
 // An S3 client configured by the standard AWS_* variables and profile files. It contacts the instance or container
@@ -104,6 +107,9 @@ class S3Client {
 
   // Returns whether any bucket has throttled a paced request in the last 10 s.
   [[nodiscard]] bool is_throttled() const;
+
+  // See store/throttling_monitor.h. Counts only requests that are not paced.
+  [[nodiscard]] uint32_t get_backoff_factor() const;
 
   // Returns the number of successful requests that one read needs at least: 2 if it is confirmed, else 1.
   [[nodiscard]] uint32_t get_requests_per_read();

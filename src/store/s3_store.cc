@@ -118,6 +118,8 @@ class S3Store final : public Store {
     if (!marker_key_.empty()) std::ignore = look_up_object(&S3Client::get_object, marker_key_);
   }
 
+  [[nodiscard]] uint32_t get_backoff_factor() const override { return client_.get_backoff_factor(); }
+
  private:
   bool create_object(const std::string& key, ByteView object) {
     // MinIO serializes the conditional puts of one key. The HEAD request keeps late losers out of that queue.

@@ -101,6 +101,10 @@ class Store {
   // Repeats each kind of call that was unavailable, until it has succeeded once, and throws as that call does. It uses
   // a new key with the same prefix, so a fault of one object passes. Does nothing without store/monitored_store.h.
   virtual void check_failed_calls() {}
+
+  // Returns the factor by which periodic tasks lengthen their intervals. It exceeds 1 while the store throttles
+  // requests.
+  [[nodiscard]] virtual uint32_t get_backoff_factor() const { return 1; }
 };
 
 // Returns the PATH of "file://PATH" or "PATH", and nothing for "s3://...". Throws kRefused for another scheme.

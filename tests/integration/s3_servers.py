@@ -80,6 +80,7 @@ class ThrottlingHandler(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         status, content = 503, b"<Error><Code>SlowDown</Code></Error>"
         headers = [("Content-Length", len(content))]
+        self.server.delay_request(self.path)
         if self.server.admit_request():
             with contextlib.closing(http.client.HTTPConnection(self.server.target_address)) as connection:
                 connection.request(self.command, self.path, body, dict(self.headers))
@@ -105,6 +106,9 @@ class ThrottlingProxy(http.server.ThreadingHTTPServer):
         self.target_address = target_url.removeprefix("http://")
         self.rate, self.token_count, self.refill_time, self.lock = rate, 0, 0, threading.Lock()
         self.requests = []  # The method, path, status and response size of each.
+
+    def delay_request(self, path):
+        """Tests replace this."""
 
     def admit_request(self):
         with self.lock:

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <bit>
 #include <condition_variable>
+#include <utility>
 
 #include "jobs/memory_demand.h"
 #include "model/job.h"
 #include "step/job_context.h"
 #include "worker/api/job_status.h"
 #include "worker/engine/memory_budget.h"
-#include "worker/engine/recovery_store.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
@@ -43,8 +43,9 @@ void JobScanner::run_scans(const std::stop_token& stop_token) {
     try {
       const std::optional<size_t> rank = services_.worker_directory.get_rank();
       if (!rank) continue;
-      const size_t interval_seconds = (*rank + 1) * (services_.worker_directory.is_idle() ? *rank + 2 : 1);
-      if (++idle_seconds < interval_seconds && !services_.worker_directory.has_recent_failed_probe()) continue;
+      size_t interval_seconds = (*rank + 1) * (services_.worker_directory.is_idle() ? *rank + 2 : 1);
+      if (services_.worker_directory.has_recent_failed_probe()) interval_seconds = 1;
+      if (++idle_seconds < interval_seconds * services_.store.get_backoff_factor()) continue;
       rank_ = *rank;
       idle_seconds = 0;
       scan_jobs();
@@ -58,15 +59,32 @@ void JobScanner::scan_jobs() {
   const std::vector<std::string> job_ids = services_.job_store.list_unfinished_jobs();
   if (!job_ids.empty()) services_.worker_directory.mark_busy();
   std::erase_if(scan_counts_, [&](const auto& entry) { return std::ranges::count(job_ids, entry.first) == 0; });
-  for (const std::string& job_id : job_ids) {
-    const size_t scan_count = ++scan_counts_[job_id];
-    if (scan_count == 1) continue;  // Most jobs end before the next scan.
+  for (const std::string& job_id : job_ids) ++scan_counts_[job_id];
+  const auto try_job = [&](size_t index, const auto& function) {
+    const std::string& job_id = job_ids[index];
+    const size_t scan_count = std::as_const(scan_counts_).at(job_id);
+    if (scan_count == 1) return;  // Most jobs end before the next scan.
     try {
-      scan_job(job_id, scan_count);
+      function(job_id, scan_count);
     } catch (const std::exception& exception) {
       if (std::has_single_bit(scan_count)) log_warning(job_id, "cannot resume the job: {}", exception.what());
     }
-  }
+  };
+  std::vector<ScannedJob> jobs(job_ids.size());
+  services_.job_store.scan_in_batches(
+      jobs.size(),
+      [&](size_t index) { try_job(index, [&](const std::string& job_id, size_t) { jobs[index] = load_job(job_id); }); },
+      [&](size_t index) {
+        try_job(index, [&](const std::string& job_id, size_t scan_count) {
+          scan_job(job_id, std::move(jobs[index]), scan_count);
+        });
+      });
+}
+
+JobScanner::ScannedJob JobScanner::load_job(const std::string& job_id) const {
+  const auto record = services_.job_store.load_record(job_id, RecordContent::kWithoutDocuments);
+  if (!record) return {};
+  return {record, RecoveryStore(services_.store, job_id, record->checksum).load_latest_plan()};
 }
 
 // The acceptor has validated the job. If this worker cannot, it has another release, and must not refuse the job.
@@ -82,12 +100,14 @@ void JobScanner::check_job_is_supported(const JobRecord& record) const {
   validate_request(record.kind, record.parameters, job, manifest.get());
 }
 
-bool JobScanner::is_healthy(const WorkerIdentity& worker) const {
+bool JobScanner::is_healthy(const WorkerIdentity& worker) {
+  if (unreachable_members_.contains(worker.incarnation)) return false;
   try {
     std::ignore = services_.peer_client.send_request(worker, {.path = "/healthz"});
     return true;
   } catch (const Error& error) {
     log_info({}, "accepting worker {} fails its health check: {}", worker.api_address, error.what());
+    unreachable_members_.insert(worker.incarnation);
     return false;
   }
 }
@@ -105,11 +125,10 @@ bool JobScanner::is_running_epoch(const WorkerIdentity& member, const std::strin
   }
 }
 
-void JobScanner::scan_job(const std::string& job_id, size_t scan_count) {
-  auto record = services_.job_store.load_record(job_id, RecordContent::kWithoutDocuments);
+void JobScanner::scan_job(const std::string& job_id, ScannedJob job, size_t scan_count) {
+  auto [record, plan] = std::move(job);
   if (!record) return;
   const auto workers = services_.worker_directory.list_workers(std::chrono::seconds(1 + rank_ * rank_));
-  const PlanPointer plan = RecoveryStore(services_.store, job_id, record->checksum).load_latest_plan();
   const auto is_responsible = [&](const WorkerIdentity& worker) {
     return plan ? plan->find_slot(worker.incarnation).has_value() : worker.incarnation == record->acceptor;
   };

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "worker/engine/job_engine.h"
+#include "worker/engine/recovery_store.h"
 
 namespace exactsplit {
 
@@ -15,7 +16,7 @@ class MemoryBudget;
 
 // Looks in the store for unfinished jobs that no worker runs. The worker with rank 0 scans every second, and later ones
 // less often, so the store's load grows only slowly with the cluster. A worker that has found a peer unreachable also
-// scans every second.
+// scans every second. All intervals grow while the store throttles requests.
 class JobScanner {
  public:
   // `adopt_job` is called on the scanner's thread. `memory_budget` must outlive the scanner.
@@ -23,10 +24,16 @@ class JobScanner {
              std::function<void(const JobRecord&)> adopt_job);
 
  private:
+  struct ScannedJob {
+    std::shared_ptr<const JobRecord> record;  // Without documents. Null if it is absent, or a read has failed.
+    PlanPointer plan;
+  };
+
   void run_scans(const std::stop_token& stop_token);
   void scan_jobs();
-  void scan_job(const std::string& job_id, size_t scan_count);
-  [[nodiscard]] bool is_healthy(const WorkerIdentity& worker) const;
+  [[nodiscard]] ScannedJob load_job(const std::string& job_id) const;
+  void scan_job(const std::string& job_id, ScannedJob job, size_t scan_count);
+  bool is_healthy(const WorkerIdentity& worker);
   // Returns whether `member` reports that it runs `epoch` of the job, or a later one.
   bool is_running_epoch(const WorkerIdentity& member, const std::string& job_id, uint64_t epoch);
   void check_job_is_supported(const JobRecord& record) const;

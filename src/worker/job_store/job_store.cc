@@ -41,6 +41,7 @@ const std::string kJobPrefix = "jobs/";
 constexpr int64_t kScansUntilFirstRebuild = 3;
 constexpr int64_t kMinScansPerRebuild = 15;
 constexpr int64_t kRebuiltRecordsPerScan = 50;
+constexpr size_t kScanBatchCount = 16;
 constexpr int kMaxReservationAttemptCount = 6;
 constexpr std::chrono::milliseconds kReservationRetryDelay{100};
 // Releases up to 0.4.1 put a record and its index entry in parallel.
@@ -355,16 +356,31 @@ std::vector<std::string> JobStore::search_jobs(size_t limit) {
 
 std::vector<std::string> JobStore::list_unfinished_jobs() {
   if (--scans_until_rebuild_ == 0) rebuild_task_.wake();
-  std::set<std::pair<int64_t, std::string>> jobs;
-  for (const IndexEntry& entry : list_index_entries(store_, pool_id_)) {
+  const std::vector<IndexEntry> entries = list_index_entries(store_, pool_id_);
+  std::vector<std::optional<int64_t>> times_ms(entries.size());
+  const auto check_entry = [&](size_t index) {
     try {
-      if (const std::optional<int64_t> time_ms = check_index_entry(entry)) jobs.emplace(*time_ms, entry.job_id);
+      times_ms[index] = check_index_entry(entries[index]);
     } catch (const Error& error) {
-      log_debug(entry.job_id, "index entry skipped: {}", error.what());
+      log_debug(entries[index].job_id, "index entry skipped: {}", error.what());
     }
-  }
+  };
+  std::set<std::pair<int64_t, std::string>> jobs;
+  scan_in_batches(entries.size(), check_entry, [&](size_t index) {
+    if (const std::optional<int64_t> time_ms = times_ms[index]) jobs.emplace(*time_ms, entries[index].job_id);
+  });
   const auto job_ids = jobs | std::views::values;
   return {job_ids.begin(), job_ids.end()};
+}
+
+void JobStore::scan_in_batches(size_t job_count, const std::function<void(size_t)>& read_job,
+                               const std::function<void(size_t)>& process_job) const {
+  for (size_t begin = 0; begin < job_count;) {
+    const size_t factor = store_.get_backoff_factor();
+    const size_t size = std::min(job_count - begin, 1 + (job_count - 1) / (kScanBatchCount * factor * factor));
+    IoTaskRunner().run_parallel(size, [&](size_t offset) { read_job(begin + offset); });
+    for (const size_t end = begin + size; begin < end; ++begin) process_job(begin);
+  }
 }
 
 std::optional<int64_t> JobStore::check_index_entry(const IndexEntry& entry) {

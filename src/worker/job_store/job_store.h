@@ -82,6 +82,11 @@ class JobStore {
   // outcome. Some calls also start rebuild_index in the background.
   std::vector<std::string> list_unfinished_jobs();
 
+  // Calls `read_job` for each index below `job_count`, concurrently within a batch, and then `process_job` for the
+  // batch in order. A batch holds a 16th of the jobs, or fewer while the store throttles requests.
+  void scan_in_batches(size_t job_count, const std::function<void(size_t)>& read_job,
+                       const std::function<void(size_t)>& process_job) const;
+
   // Restores the index entries of the pool's records that have no outcome, and schedules the cleanup of jobs that
   // have checkpoints. Lists all records, outcomes and objects of jobs. Not to be called concurrently.
   void rebuild_index();

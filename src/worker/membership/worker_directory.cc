@@ -110,7 +110,8 @@ milliseconds WorkerDirectory::renew_lease() {
   if (has_overdue_write()) return kOverdueWriteCheckInterval;
   // An idle lease is replaced first, because it expires only after minutes.
   if (needs_self_check_ && !has_idle_key_) run_self_check();
-  const Lease busy_lease{identity_, compute_renewal_interval(worker_count_, put_latency_)};
+  const Lease busy_lease{
+      identity_, std::max(compute_renewal_interval(worker_count_, put_latency_), seconds(store_.get_backoff_factor()))};
   const Lease idle_lease{identity_, compute_idle_renewal_interval(worker_count_)};
   const Lease& lease = is_idle() && idle_lease.renewal_interval > busy_lease.renewal_interval ? idle_lease : busy_lease;
   const std::string key = key_prefix_ + encode_lease_name(lease);
@@ -314,7 +315,7 @@ milliseconds WorkerDirectory::maintain_leases() {
   if (Clock::now() >= next_idle_listing_time_) {
     const Clock::time_point start_time = Clock::now();
     try {
-      const milliseconds max_age = get_listing_interval() / 2;
+      const milliseconds max_age = get_listing_interval() / 2 * store_.get_backoff_factor();
       if (!has_listing(start_time, max_age) && !estimate_pool_size()) list_workers(max_age);
     } catch (const Error&) {
       // An overloaded store fails slowly, and prompt retries would keep it overloaded.

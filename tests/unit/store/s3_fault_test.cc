@@ -110,6 +110,16 @@ TEST_F(S3FaultTest, RetriesThrottledStoreRequestWithShortBackoff) {
   EXPECT_EQ(client_->get_object({"bucket", "key"}), "value");
 }
 
+// The first 60 retries empty the retry budget. The next request has at most 12 attempts, instead of over 30.
+TEST_F(S3FaultTest, LengthensBackoffWhileNoStoreRequestSucceeds) {
+  start_server({}, std::chrono::seconds(4), /*is_paced=*/false);
+  for (size_t request_count = 0; request_count <= 60; request_count += take_requests().size())
+    EXPECT_THROW(std::ignore = client_->get_object({"bucket", "key"}), Error);
+  EXPECT_THROW(std::ignore = client_->get_object({"bucket", "key"}), Error);
+  EXPECT_LE(take_requests().size(), 12);
+  EXPECT_GT(store_->get_backoff_factor(), 1);
+}
+
 TEST_F(S3FaultTest, RetriesNotFoundWithoutErrorCode) {
   start_server({kGatewayNotFound,
                 {404, "<html><body>Not Found</body></html>"},
