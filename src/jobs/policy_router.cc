@@ -81,16 +81,20 @@ class SpellingCheck {
     std::vector<CategorySpelling> categories;
     std::multimap<std::string, size_t> indices_by_alias;  // Variants have the same alias.
     for (const NodePartition& partition : partitions_) {
-      categories.emplace_back(*partition.node->split->category, is_version);
+      categories.emplace_back(*partition.node->split->category);
       indices_by_alias.emplace(categories.back().alias, categories.size() - 1);
     }
     for (uint32_t code = 0; code < batch_.texts.size(); ++code) {
-      const CategorySpelling spelling(batch_.texts[code], is_version);
+      const CategorySpelling spelling(batch_.texts[code]);
       const auto [first, last] = indices_by_alias.equal_range(spelling.alias);
       for (const auto& [alias, index] : std::ranges::subrange(first, last)) {
         const std::string& category = *partitions_[index].node->split->category;
         if (batch_.texts[code] == category || !spelling.is_variant_of(categories[index])) continue;
-        refuse_rows(partitions_[index], code, "the policy spells its category " + quote_excerpt(category));
+        // The text 1.1 is another version than 1.10, but the number 1.1 may be either.
+        const bool accepts_text =
+            is_version && !CategorySpelling(batch_.texts[code], true).is_variant_of(CategorySpelling(category, true));
+        refuse_rows(partitions_[index], code, "the policy spells its category " + quote_excerpt(category),
+                    accepts_text);
       }
     }
   }
@@ -113,11 +117,19 @@ class SpellingCheck {
   }
 
  private:
-  // Throws kRefused if a row of `partition` has the text batch_.texts[code].
-  void refuse_rows(const NodePartition& partition, uint32_t code, std::string_view conflict) const {
+  // Throws kRefused if a row of `partition` has the text batch_.texts[code]. With `accepts_text`, only if its file
+  // stores the column as floats or decimals.
+  void refuse_rows(const NodePartition& partition, uint32_t code, std::string_view conflict,
+                   bool accepts_text = false) const {
     const std::span<const uint32_t> offsets = partition.get_pending_rows(first_offset_ + batch_.codes.size());
-    const auto offset =
-        std::ranges::find(offsets, code, [&](uint32_t row) { return batch_.codes[row - first_offset_]; });
+    StoredType stored;
+    const auto offset = std::ranges::find_if(offsets, [&](uint32_t row) {
+      if (batch_.codes[row - first_offset_] != code) return false;
+      if (!accepts_text) return true;
+      if (rows_.begin + row >= stored.end_row)
+        stored = dataset_.find_stored_type(partition.node->split->feature, rows_.begin + row);
+      return stored.type == ValueType::kFloat || stored.type == ValueType::kDecimal;
+    });
     if (offset == offsets.end()) return;
     const RowLocation location = dataset_.locate_row(rows_.begin + *offset);
     throw_refused(

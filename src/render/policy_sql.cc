@@ -80,7 +80,7 @@ constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index
 ))";
 
 constexpr std::string_view kSpellingCheckFormat = R"(CASE WHEN {cell} = {category} THEN {cell}
-      WHEN {folded_cell} IN ({folded_category}, {category_alias}) OR {cell_alias} = {folded_category}
+      WHEN ({folded_cell} IN ({folded_category}, {category_alias}) OR {cell_alias} = {folded_category}){version_test}
       THEN error(concat('column ', {name}, ' has the value "', {cell}, '", but the policy spells its category "', {category},
         '"; spell the values as in training, or export with --distinct-spellings')){null_check}
       ELSE {cell} END)";
@@ -92,7 +92,7 @@ constexpr std::string_view kNullCheckFormat = R"(
 
 // A job normalizes the texts of partition directories, such as nan for the missing stratum, but DuckDB does not.
 constexpr std::string_view kStratumCheckFormat = R"(
-    ELSE if({folded_cell} IN ({folded_strata}) OR CASE TRY_CAST({cell} AS DOUBLE)
+    ELSE if({version_test}{folded_cell} IN ({folded_strata}) OR CASE TRY_CAST({cell} AS DOUBLE)
         WHEN DOUBLE 'nan' THEN '' WHEN DOUBLE 'inf' THEN 'infinity' WHEN DOUBLE '-inf' THEN '-infinity' END IN ({folded_strata}),
       error(concat('column ', {name}, ' has the value "', {cell}, '", but the policy spells that stratum differently; ',
         'spell the values as in training, set hive_types for a partition column, or export with --distinct-spellings')),
@@ -109,7 +109,7 @@ struct CategoryOperands {
 
 CategoryOperands format_category_constants(const PolicySplit& split) {
   const std::string category = split.category.value_or("");
-  const CategorySpelling spelling(category, is_version_column(split.feature));
+  const CategorySpelling spelling(category);
   const AmbiguousNulls nulls = find_ambiguous_nulls(split);
   return {format_sql_text(category), format_sql_text(spelling.folded_text), format_sql_text(spelling.alias),
           fmt::to_string(nulls.includes_missing_cells), fmt::to_string(nulls.includes_null_tokens)};
@@ -222,6 +222,13 @@ class QueryBuilder {
     return conversions_.emplace(quote_sql_identifier(name), expression).first->first;
   }
 
+  // The text 1.1 is another version than 1.10, but the number 1.1 may be either.
+  std::string add_number_type_test(const std::string& column) {
+    return add_expression(
+        column + " as number type",
+        fmt::format("typeof(source.{}) SIMILAR TO 'FLOAT|DOUBLE|DECIMAL.*'", quote_sql_identifier(column)));
+  }
+
   std::string format_number_comparison(const std::string& column, std::string_view comparison, double number) {
     return fmt::format("{} {} {}", add_conversion(column, ColumnKind::kNumeric), comparison, format_sql_number(number));
   }
@@ -234,7 +241,7 @@ class QueryBuilder {
     const std::string cell_alias = quote_sql_identifier(column + " as unified type");
     const auto [null_tokens, is_new] = null_tokens_.try_emplace(column);
     if (is_new) {
-      folded_spellings_[folded_cell] = format_sql_folded_spelling(cell, is_version_column(column));
+      folded_spellings_[folded_cell] = format_sql_folded_spelling(cell, false);
       spelling_aliases_[cell_alias] = format_sql_spelling_alias(folded_cell);
       null_tokens->second = format_sql_texts(list_unknown_null_tokens(policy_, column));
     }
@@ -246,8 +253,15 @@ class QueryBuilder {
                                fmt::arg("refuses_tokens", operands.refuses_tokens),
                                fmt::arg("null_tokens", null_tokens->second.empty() ? "NULL" : null_tokens->second));
     }
-    return fmt::format(kSpellingCheckFormat, fmt::arg("cell", cell), fmt::arg("category", operands.category),
-                       fmt::arg("name", name), fmt::arg("folded_cell", folded_cell), fmt::arg("cell_alias", cell_alias),
+    std::string version_test;
+    if (is_version_column(column)) {
+      version_test =
+          fmt::format("\n        AND ({} OR NOT ({} OR {}))", add_number_type_test(column),
+                      format_sql_significant_zero_test(cell), format_sql_significant_zero_test(operands.category));
+    }
+    return fmt::format(kSpellingCheckFormat, fmt::arg("version_test", version_test), fmt::arg("cell", cell),
+                       fmt::arg("category", operands.category), fmt::arg("name", name),
+                       fmt::arg("folded_cell", folded_cell), fmt::arg("cell_alias", cell_alias),
                        fmt::arg("folded_category", operands.folded_category),
                        fmt::arg("category_alias", operands.category_alias), fmt::arg("null_check", null_check));
   }
@@ -264,16 +278,21 @@ class QueryBuilder {
     stratum_alias_ = add_conversion(column, ColumnKind::kCategorical);
     tree_ = fmt::format("CASE coalesce({}, '')", stratum_alias_);
     std::set<std::string> folded_strata;
+    std::set<std::string> folded_numbers;
     for (const PolicyNode* root : policy_.list_roots()) {
       tree_ += fmt::format("\n    WHEN {} THEN ", format_sql_text(*root->stratum));
       append_subtree(root->stratum, 1);
       folded_strata.insert(format_sql_text(CategorySpelling(*root->stratum, is_version).folded_text));
+      folded_numbers.insert(format_sql_text(CategorySpelling(*root->stratum).folded_text));
     }
     if (checks_spellings_) {
-      tree_ +=
-          fmt::format(kStratumCheckFormat, fmt::arg("cell", stratum_alias_), fmt::arg("name", format_sql_text(column)),
-                      fmt::arg("folded_cell", format_sql_folded_spelling(stratum_alias_, is_version)),
-                      fmt::arg("folded_strata", fmt::join(folded_strata, ", ")));
+      const std::string version_test = is_version ? fmt::format("({} AND {} IN ({})) OR ", add_number_type_test(column),
+                                                                stratum_alias_, fmt::join(folded_numbers, ", "))
+                                                  : "";
+      tree_ += fmt::format(kStratumCheckFormat, fmt::arg("version_test", version_test),
+                           fmt::arg("cell", stratum_alias_), fmt::arg("name", format_sql_text(column)),
+                           fmt::arg("folded_cell", format_sql_folded_spelling(stratum_alias_, is_version)),
+                           fmt::arg("folded_strata", fmt::join(folded_strata, ", ")));
     }
     tree_ += " END";
   }

@@ -63,7 +63,7 @@ constexpr std::string_view kFoldedSpellingFormat = R"(replace(CASE
       ELSE {1} END, ' ', '+'))";
 
 constexpr std::string_view kVersionCaseFormat = R"(
-      WHEN {0} SIMILAR TO '\d+\.\d*[1-9]0+' THEN {0} || '.')";
+      WHEN {1} THEN {0} || '.')";
 constexpr std::string_view kBoundPattern = R"([ \t]*[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)[ \t]*)";
 
 constexpr std::string_view kSpellingAliasFormat = R"(CASE
@@ -141,6 +141,10 @@ std::string format_sql_number(double value) { return fmt::format("DOUBLE '{}'", 
 
 std::string format_sql_texts(std::span<const std::string_view> texts) { return format_list(texts, format_sql_text); }
 
+std::string format_sql_significant_zero_test(std::string_view text) {
+  return fmt::format(R"(regexp_full_match({}, '\d+\.\d*[1-9]0+'))", text);
+}
+
 std::string format_sql_folded_spelling(std::string_view text, bool is_version) {
   const auto format_number_text = [](std::string_view number) {
     return fmt::format(kNumberTextFormat, fmt::format("TRY_CAST({} AS DOUBLE)", number));
@@ -149,8 +153,8 @@ std::string format_sql_folded_spelling(std::string_view text, bool is_version) {
     return format_number_text(fmt::format("split_part({}[2:-2], ',', {})", text, position));
   };
   return fmt::format(kFoldedSpellingFormat, text, format_number_text(text),
-                     is_version ? fmt::format(kVersionCaseFormat, text) : "", kBoundPattern, format_bound(1),
-                     format_bound(2));
+                     is_version ? fmt::format(kVersionCaseFormat, text, format_sql_significant_zero_test(text)) : "",
+                     kBoundPattern, format_bound(1), format_bound(2));
 }
 
 std::string format_sql_spelling_alias(std::string_view folded_text) {

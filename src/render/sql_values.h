@@ -27,6 +27,9 @@ std::string format_sql_conversion(std::string_view column, ColumnKind kind, cons
 std::string format_sql_number_or_nan(std::string_view column, const CellRules& rules);
 std::string format_sql_number_error(std::string_view column);
 
+// Returns a test whether `text` is a version such as 1.10, whose final zeros a number would lose.
+std::string format_sql_significant_zero_test(std::string_view text);
+
 // Return expressions for the members of CategorySpelling. An alias that equals `folded_text` may be NULL.
 std::string format_sql_folded_spelling(std::string_view text, bool is_version);
 std::string format_sql_spelling_alias(std::string_view folded_text);

@@ -180,9 +180,8 @@ def test_versions_keep_their_final_zeros(saved_policy, name):
         assert saved_policy.apply_policy() == saved_policy.query_leaves() == expected
 
 
-@pytest.mark.parametrize("positive_cell", ["1.1", "1.10"])
-def test_version_directories_of_one_scale_keep_their_final_zeros(saved_policy, positive_cell):
-    cells = ["1.1", "1.10", "1.9"] * 20
+def train_version_policy(saved_policy, positive_cell, versions=("1.1", "1.10", "1.9")):
+    cells = list(versions) * 20
     table = pa.table({"app_version": cells, "y": [int(cell == positive_cell) for cell in cells]})
     job = {
         "label": {"column": "y"},
@@ -191,6 +190,58 @@ def test_version_directories_of_one_scale_keep_their_final_zeros(saved_policy, p
         "tree": {"min_leaf_rows": 1},
     }
     saved_policy.policy_path, _ = save_policy(saved_policy.cluster, write_job(saved_policy.directory, job, [table]))
+
+
+@pytest.mark.parametrize("cell_type", [pa.float64(), pa.float32(), pa.decimal128(4, 2)], ids=str)
+def test_refuses_number_that_may_be_a_version_with_final_zeros(saved_policy, cell_type):
+    train_version_policy(saved_policy, "1.10")
+    saved_policy.write_batch(pa.array(["1.9", "1.11"]).cast(cell_type), "app_version")
+    assert saved_policy.apply_policy() == saved_policy.query_leaves() == [3, 3]
+    saved_policy.write_batch(pa.array(["1.9", "1.10"]).cast(cell_type), "app_version")
+    assert 'spells its category "1.10"' in saved_policy.apply_policy(exit_code=2)
+    with pytest.raises(duckdb.Error, match=r'spells its category "1\.10"'):
+        saved_policy.query_leaves()
+    assert saved_policy.apply_policy("--distinct-spellings") == saved_policy.query_leaves("--distinct-spellings")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a policy does not record whether 1.1 was 1.10")
+@pytest.mark.parametrize(
+    ("versions", "cell", "expected_leaf"), [(["1.1", "1.10", "1.9"], 1.10, 3), ([1.10, 1.8, 1.9], "1.10", 2)]
+)
+def test_split_on_shorter_version_routes_converted_version(saved_policy, versions, cell, expected_leaf):
+    train_version_policy(saved_policy, versions[0], versions)
+    saved_policy.write_batch([cell], "app_version")
+    assert saved_policy.apply_policy() == [expected_leaf]
+
+
+def test_checks_versions_by_the_type_of_each_file(saved_policy):
+    train_version_policy(saved_policy, "1.10")
+    saved_policy.batch_path = saved_policy.directory / "batch"
+    saved_policy.batch_path.mkdir()
+    (saved_policy.batch_path / "a.csv").write_text("app_version,id\n1.1,0\n1.10,1\n")
+    pq.write_table(pa.table({"app_version": [1.9], "id": [2]}), saved_policy.batch_path / "b.parquet")
+    assert saved_policy.apply_policy() == [3, 2, 3]
+    pq.write_table(pa.table({"app_version": [1.1], "id": [3]}), saved_policy.batch_path / "c.parquet")
+    assert "c.parquet, row_index=0" in saved_policy.apply_policy(exit_code=2)
+
+
+def test_refuses_number_that_may_be_a_version_stratum(saved_policy):
+    job = create_job(features=["x"], categorical=[])
+    job["treatment"]["strata"] = "app_version"
+    job_path = write_job(saved_policy.directory, job, [create_table(app_version=["1.9", "1.10"] * 600)])
+    saved_policy.policy_path, _ = save_policy(saved_policy.cluster, job_path)
+    saved_policy.batch_path = saved_policy.directory / "batch.parquet"
+    pq.write_table(pa.table({"app_version": ["1.1"], "x": [1], "id": [0]}), saved_policy.batch_path)
+    assert saved_policy.query_leaves() == [None]
+    pq.write_table(pa.table({"app_version": [1.1], "x": [1], "id": [0]}), saved_policy.batch_path)
+    assert "no stratum" in saved_policy.apply_policy(exit_code=2)
+    with pytest.raises(duckdb.Error, match="spells that stratum differently"):
+        saved_policy.query_leaves()
+
+
+@pytest.mark.parametrize("positive_cell", ["1.1", "1.10"])
+def test_version_directories_of_one_scale_keep_their_final_zeros(saved_policy, positive_cell):
+    train_version_policy(saved_policy, positive_cell)
     batch_cells = ["1.10", "1.11", "1.12"]
     saved_policy.batch_path = saved_policy.directory / "batch"
     pq.write_to_dataset(
