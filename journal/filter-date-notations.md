@@ -13,3 +13,15 @@ where byte order and time give different answers. Periods are [refused by type](
 **Test.** `test_filter_values.py`, also with words and versions that must stay comparable.
 
 **Cost.** None in format or protocol.
+
+## Names with a year
+
+**Found by** an independent tester of the clients (`campaign_name_filter_refused`). `campaign == "May 2024"` was refused beside `Black Friday 2024`, which 0.4.1 read correctly.
+
+**Cause.** Any text with a year or five digits counted as a date.
+
+**Fix.** A text with a word is a name, unless a part of it is a date. The job and SQL share both regular expressions. The reference compares such texts as bytes, and needed no change.
+
+**Test.** `test_name_with_a_year_differs_from_a_date` and `test_refuses_date_with_words_in_another_notation`, whose cells `test_sql_filters.py` uses too.
+
+**Cost.** A month without a day in an unlisted language, such as `toukokuu 2024`, counts as a name, as in 0.4.1. A name without three ASCII letters in a row is still refused.

@@ -167,8 +167,10 @@ bool DateFilter::is_byte_order_valid(std::string_view text) const {
   if (condition_.comparison != Comparison::kEqual && condition_.comparison != Comparison::kNotEqual) return false;
   if (text == condition_.text) return true;
   if (!resembles_date(text)) {
+    if (reader_version_ < 4) return true;
     const bool is_number = std::isfinite(parse_number(text).value_or(NAN));
-    return reader_version_ < 4 || !(has_date_digits(text) || (is_number && (operand_ || is_operand_sortable_)));
+    const bool may_be_date = has_date_digits(text) && !is_name_with_number(text);
+    return !(may_be_date || (is_number && (operand_ || is_operand_sortable_)));
   }
   const DateSpelling cell = analyze_spelling(text);
   const DateSpelling operand = analyze_spelling(condition_.text);
