@@ -11,6 +11,7 @@
 #include "input/inventory/pinned_csv_options.h"
 #include "input/io/file_uri.h"
 #include "input/partition_columns.h"
+#include "input/value_text.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/manifest_encoding.h"
@@ -66,10 +67,15 @@ nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory&
   // Other files may lack or add directories that keep a column from being read as numbers.
   const JobInput original_input = parse_job(original.job_document).input;
   const PartitionValues partitions(inventory, original_input.text_partitions, original_input.typed_partitions);
-  for (const std::string& name : partitions.list_mixed_columns()) input["text_partitions"].push_back(name);
+  // A job cannot use a column whose name is not UTF-8.
+  for (const std::string& name : partitions.list_mixed_columns()) {
+    if (is_valid_utf8(name)) input["text_partitions"].push_back(name);
+  }
   if (!options.input_paths.empty() && input.contains("filter")) {
-    for (const auto& [directory, text] : partitions.get_type_dependent_texts())
-      input["typed_partitions"][directory] = text.empty() ? nlohmann::json() : nlohmann::json(text);
+    for (const auto& [directory, text] : partitions.get_type_dependent_texts()) {
+      if (is_valid_utf8(directory))
+        input["typed_partitions"][directory] = text.empty() ? nlohmann::json() : nlohmann::json(text);
+    }
   }
   nlohmann::json original_paths = std::exchange(input.at("paths"), options.input_paths);
   if (options.input_paths.empty()) {

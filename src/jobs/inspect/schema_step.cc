@@ -4,6 +4,7 @@
 
 #include "common/io_task_runner.h"
 #include "input/dataset.h"
+#include "input/value_text.h"
 #include "step/range_selection.h"
 #include "step/summary_step.h"
 
@@ -81,6 +82,7 @@ std::unique_ptr<Step> create_schema_step(const JobContext& context) { return std
 InputSchema read_schema_decision(const ResultEntries& decision) {
   InputSchema schema;
   add_encoded_schema(SummaryStep::get_sum(decision), schema);
+  std::erase_if(schema, [](const auto& entry) { return !is_valid_utf8(entry.first); });
   return schema;
 }
 

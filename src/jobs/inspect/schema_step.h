@@ -28,6 +28,7 @@ using InputSchema = std::map<std::string, SchemaColumn>;
 // Returns the step that collects the columns of all files. `context` must outlive it.
 std::unique_ptr<Step> create_schema_step(const JobContext& context);
 
+// Omits a column whose name is not valid UTF-8, because no job can name it.
 InputSchema read_schema_decision(const ResultEntries& decision);
 
 }  // namespace exactsplit

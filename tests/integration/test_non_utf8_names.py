@@ -1,0 +1,29 @@
+"""An unused column whose name is not UTF-8 changes no result."""
+
+import json
+
+import pyarrow.parquet as pq
+import pytest
+from support.jobs import create_job, create_table
+from support.program import run_command
+
+
+@pytest.mark.parametrize("texts", [("1.0", "2.5"), ("1.0", "a")], ids=["numbers", "mixed"])
+def test_commands_ignore_partition_name_that_is_not_utf8(cluster, tmp_path, texts):
+    input_directory = tmp_path / "data"
+    for seed, text in enumerate(texts):
+        directory = input_directory / f"gr%F6%DFe={text}"
+        directory.mkdir(parents=True)
+        pq.write_table(create_table(seed=seed), directory / "0.parquet")
+    job = create_job(input={"paths": ["data"], "filter": [{"column": "x", "op": "<", "value": 99}]})
+    job_path, policy_path, bundle_path = (tmp_path / name for name in ("job.json", "policy.json", "policy.bundle"))
+    job_path.write_text(json.dumps(job))
+    policy_path.write_text(cluster.compute_policy(job_path))
+
+    process = run_command("evaluate", policy_path, input_directory, "--json", *cluster.arguments)
+    assert json.loads(process.stdout)["row_count"] == 2400
+    options = ["--label=accepted", "--treatment=offer", "--control=control"]
+    process = run_command("init", input_directory, *options, *cluster.arguments)
+    assert sorted(json.loads(process.stdout)["features"]) == ["channel", "x"]
+    run_command("export", policy_path, "--bundle", "--output", bundle_path, *cluster.arguments)
+    run_command("verify", bundle_path, "--input", input_directory, *cluster.arguments)
