@@ -36,3 +36,6 @@ A `services` section now ignores indentation, an empty setting such as `cli_page
 
 An independent tester of the connectors found that an `endpoint_url` under `s3 =` then overrode a later general one, so a job read another server than in
 0.4.1 (`nested_endpoint_overrides_general`). The last setting applies again, as in the SDK. The test is the same.
+
+An independent tester found that a `services` section then lost an endpoint that was indented correctly (`aws_services_indentation_ignored`). An unindented line no longer replaces
+a nested value, an empty `addressing_style` nests nothing, and `sts =# comment` starts a service. The same test covers them.

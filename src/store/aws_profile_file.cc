@@ -43,7 +43,7 @@ std::string parse_section_name(const std::string& line) {
 // Returns whether `name` is a common setting that may be empty, and that has no nested settings.
 bool is_scalar_setting(const std::string& name) {
   return name == "region" || name == "output" || name == "ca_bundle" || name.starts_with("aws_") ||
-         name.starts_with("cli_");
+         name.starts_with("cli_") || name == "addressing_style";
 }
 
 }  // namespace
@@ -68,8 +68,12 @@ AwsProfileFile::AwsProfileFile(bool is_config_file)
       std::string name = StringUtils::ToLower(trim_whitespace(line.substr(0, separator_index)).c_str());
       std::string value = trim_whitespace(line.substr(separator_index + 1));
       // A services section has only nested settings, so the SDK ignores its indentation.
-      const bool is_nested = section.starts_with("services ") ? !value.empty() : indent > parent_indent;
+      const bool is_services_section = section.starts_with("services ");
+      if (is_services_section && (value.starts_with('#') || value.starts_with(';'))) value.clear();
+      const bool is_indented = indent > parent_indent;
+      const bool is_nested = is_services_section ? !value.empty() || is_scalar_setting(name) : is_indented;
       if (!parent_name.empty() && is_nested) {
+        if (!is_indented && !get_section_value(section, fmt::format("{}.{}", parent_name, name)).empty()) continue;
         if ((parent_name == "s3" || parent_name == "s3api") && !value.empty()) values_[{section, name}] = value;
         name = fmt::format("{}.{}", parent_name, name);
       } else {
