@@ -12,3 +12,6 @@ Found by an independent tester of the input and client fixes (`python_second_cal
 
 An independent tester also found that the error for wrong credentials beside a paused worker said only "timed out". It now names the addresses that
 answered 401, as the command line does. Test: `test_python_error_names_other_credentials_beside_paused_worker`.
+
+That error then named an address that had since accepted the credentials (`python_stale_credentials_message`). Any other status now removes it from the list.
+Test: `test_python_error_omits_credentials_that_the_address_has_since_accepted`.

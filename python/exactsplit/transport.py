@@ -109,6 +109,7 @@ class Transport:
                 if self._has_reached_worker or not self._unauthorized_addresses.issuperset(self._addresses):
                     raise UnavailableError("it expects other credentials")
             else:
+                self._unauthorized_addresses.discard(self._addresses[0])
                 self._has_reached_worker = True
             return _check_response(response.status, response.read())
 

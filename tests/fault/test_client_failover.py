@@ -97,6 +97,23 @@ def test_python_error_names_other_credentials_beside_paused_worker(deployment, f
     worker.process.send_signal(signal.SIGCONT)
 
 
+def test_python_error_omits_credentials_that_the_address_has_since_accepted(deployment, tmp_path):
+    address = f"{PUBLIC_HOST}:{next(PORTS)}"
+    (tmp_path / "foreign").mkdir()
+    client = exactsplit.Client([address], credentials=deployment.credentials_path, timeout=2.5)
+    with Deployment(tmp_path / "foreign") as foreign_deployment:
+        foreign_deployment.start_worker("--listen", address)
+        with pytest.raises(exactsplit.RefusedError):
+            client.list_jobs()
+    worker = deployment.start_worker("--listen", address)
+    assert client.list_jobs().empty
+    worker.process.send_signal(signal.SIGSTOP)
+    with pytest.raises(exactsplit.UnavailableError) as error:
+        client.list_jobs()
+    worker.process.send_signal(signal.SIGCONT)
+    assert "credentials" not in str(error.value)
+
+
 def test_python_client_switches_if_another_cluster_takes_the_port(deployment, tmp_path):
     address = f"{PUBLIC_HOST}:{next(PORTS)}"
     stopped_worker, worker = deployment.start_worker("--listen", address), deployment.start_worker()
