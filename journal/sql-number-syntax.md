@@ -29,8 +29,12 @@ every footer, and refused a view that replaces the column. The optimized plan sh
 A view may rename the column. If its optimized plan has only scans, projections, filters, limits and unions, each column that a scan yields
 feeds the policy or the view's filter, so the check ignores names. With other operators that would refuse a wide key, as of a join.
 
+An independent tester found that this refused a column that only a filter with `OR` reads (`sql_valid_view_refused`), and missed a renamed one beside a long `IN` list
+or a sample (`sql_renamed_column_unchecked`). The check now follows the projection maps of a filter and of an `IN` list on a scan, and accepts a sample without a filter as keyless.
+Tests: `test_sql_ignores_wide_decimal_that_decides_nothing` and `test_sql_fails_for_copied_or_renamed_wide_decimal`.
+
 **Open.** After `CREATE TABLE AS`, the `decimal(40, 2)` 1.25 and the float64 that DuckDB reads for it give equal tables, but are on different sides
-of the threshold 2, so no query can be right for both. A column that is renamed in a view with a join, a sort or an aggregate is missed too.
+of the threshold 2, so no query can be right for both. A column that is renamed in a view with any other operator, such as a join, a sort or a subquery, is missed too.
 Tracing it through the plan's column indices was not tried. Two cases of `test_sql_fails_for_copied_or_renamed_wide_decimal` are expected to fail.
 Refusing the type in `apply` would only take away the one right result.
 

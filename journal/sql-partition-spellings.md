@@ -27,3 +27,8 @@ The query also fails if no decision depends on the misread cell.
 **Regression.** A second tester's plain file had both `spring sale` and `spring+sale`, so no export could filter it (`sql_plus_value_fails`). A query cannot tell
 that from a directory, so it still fails by default, but `--distinct-spellings` omits the check, as the error says. The check also precedes the
 comparison of intervals, which took `(0,+5]` for another one. Test: `test_sql_filter_with_distinct_spellings_distinguishes_plus_sign`.
+
+**Regression.** An independent tester found that `grade=A+` failed for a file without rows (`sql_plus_without_statistics_refused`). Empty row groups are now skipped
+(`test_sql_accepts_empty_file_in_directory_with_plus_sign`). The query still fails for a file without statistics, whose footer is the same for `"A "` and `"A+"`, and for a view that
+decodes the `+` itself. Accepting them would let misread cells pass, and reading the cells was not tried. Each has a test that is expected to fail.
+A renamed column is missed [in the same views](sql-number-syntax.md) as a wide decimal.

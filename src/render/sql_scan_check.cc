@@ -13,14 +13,20 @@ namespace {
 // columns that each scan yields. A plan that cannot be serialized has no scans, and the footer of an encrypted file
 // cannot be read. Only the unoptimized plan of ORDER BY with LIMIT can be serialized. Its scans yield all columns.
 // An optimized plan without keys, such as those of a join, yields only the sources of the policy's columns and of the
-// view's filter, so their names do not matter.
+// view's filter, so their names do not matter. The projection map of a filter on a scan omits the columns that only
+// the filter reads. A long IN list becomes a mark join with a chunk, which has such a map too. A filter above a sample
+// may be far from the scan, so that plan is checked by name.
 constexpr std::string_view kScanCheckFormat =
     R"((SELECT if(count(*) = 0, true, error(min(concat('column ', name, problem))))
   FROM query(list_transform([coalesce(json_extract(json_serialize_plan({column_query}, optimize := true), 'plans'),
       json_serialize_plan({column_query}, optimize := false))], lambda plan: printf('SELECT *, %s AS is_source FROM (%s)',
     CAST(json_type(plan) = 'ARRAY' AND list_has_all(
-      ['LOGICAL_GET', 'LOGICAL_PROJECTION', 'LOGICAL_FILTER', 'LOGICAL_LIMIT', 'LOGICAL_UNION'],
-      list_filter(plan ->> '$..children[*].type', lambda node_type: starts_with(node_type, 'LOGICAL_'))) AS VARCHAR),
+      ['LOGICAL_GET', 'LOGICAL_PROJECTION', 'LOGICAL_FILTER', 'LOGICAL_LIMIT', 'LOGICAL_UNION', 'LOGICAL_CHUNK_GET',
+        if(list_contains(plan ->> '$..children[*].type', 'LOGICAL_FILTER'), '', 'LOGICAL_SAMPLE')],
+      list_transform(list_filter(json_extract(plan, '$..children[*]'), lambda node: starts_with(node ->> 'type', 'LOGICAL_')
+        AND [node ->> 'join_type', node ->> '$.children[0].type', node ->> '$.children[1].type']
+          IS DISTINCT FROM ['MARK', 'LOGICAL_GET', 'LOGICAL_CHUNK_GET']),
+        lambda node: node ->> 'type')) AS VARCHAR),
     list_reduce(list_transform(list_transform(
       list_filter(json_extract(plan, '$..children[*]'),
         lambda node: (node ->> 'name') IN ('parquet_scan', 'read_parquet') AND json_exists(node, '$.function_data.files[0]')
@@ -28,8 +34,14 @@ constexpr std::string_view kScanCheckFormat =
       lambda node: struct_pack(files := node ->> '$.function_data.files[*]',
         has_partitions := (node ->> '$.function_data.parquet_options.file_options.hive_partitioning') = 'true',
         names := list_transform(
-          list_filter(node ->> '$.column_indexes[*].index', lambda column_index, ordinal:
-            json_array_length(node, 'projection_ids') = 0 OR ordinal - 1 IN CAST(node -> 'projection_ids' AS BIGINT[])),
+          list_reduce([node -> 'projection_ids'] || list_transform(list_filter(list_reverse(json_extract(plan, '$..children[*]')),
+              lambda parent: ((parent ->> 'type') = 'LOGICAL_FILTER' OR (parent ->> 'join_type') = 'MARK')
+                AND (node ->> 'table_index') = if((parent ->> '$.children[0].join_type') = 'MARK',
+                  parent ->> '$.children[0].children[0].table_index', parent ->> '$.children[0].table_index')),
+              lambda parent: coalesce(parent -> 'projection_map', parent -> 'left_projection_map')),
+            lambda column_indices, ordinals: if(json_array_length(ordinals) > 0,
+              to_json(list_transform(CAST(ordinals AS BIGINT[]), lambda ordinal: json_extract(column_indices, ordinal))), column_indices),
+            to_json(node -> '$.column_indexes[*].index')) ->> '$[*]',
           lambda column_index: json_extract_string(node -> 'names', TRY_CAST(column_index AS INTEGER))))),
       lambda scan: printf({decimal_query}, replace(scan['files'][1], '''', ''''''), replace(to_json(scan['names']), '''', ''''''))
         || list_transform([list_filter(scan['files'], lambda path: scan['has_partitions']
@@ -52,7 +64,7 @@ constexpr std::string_view kPartitionQueryFormat = R"(
     UNION ALL SELECT path_in_schema, concat(' cannot be compared, because DuckDB reads + for a space from the directory ',
       directory, '; read it with hive_partitioning=false')
     FROM parquet_metadata([%s]), unnest(string_split(file_name, '/')) AS directories (directory)
-    WHERE path_in_schema IN CAST(JSON '%s' AS VARCHAR[]) AND type = 'BYTE_ARRAY'
+    WHERE path_in_schema IN CAST(JSON '%s' AS VARCHAR[]) AND type = 'BYTE_ARRAY' AND row_group_num_rows > 0
       AND contains(directory, '+') AND coalesce(contains(stats_min_value, ' '), true)
       AND starts_with(try(url_decode(replace(directory, '+', ' '))), concat(path_in_schema, '=', stats_min_value)))";
 

@@ -312,11 +312,11 @@ def grade_query(cluster, tmp_path_factory):
     return run_command("export", directory / "policy.json", "--sql").stdout
 
 
-def query_grade_partition(directory, query, partition, columns, statement):
+def query_grade_partition(directory, query, partition, columns, statement, **options):
     """`statement` creates `input` from a file with `columns` in the directory `partition`, and one with the grade B."""
     for name, members in [(partition, columns), ("channel=B", {key: ["B"] for key in columns})]:
         (directory / "it's" / name).mkdir(parents=True)
-        pq.write_table(pa.table({"x": [0.5]} | members), directory / "it's" / name / "0.parquet")
+        pq.write_table(pa.table({"x": [0.5]} | members), directory / "it's" / name / "0.parquet", **options)
     with duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2}) as connection:
         connection.sql(statement.format(files=f"'{directory}/it''s/*/*.parquet'"))
         return sorted(connection.sql(query).to_arrow_table()["leaf"].to_pylist())
@@ -346,11 +346,36 @@ def test_sql_split_fails_for_iceberg_directory_with_space(tmp_path, grade_query,
         ("channel=A%20B+", {"channel": ["A B+"]}, "read_parquet({files})", [3, 3]),
         ("channel=A+", {"channel": ["A "]}, "read_parquet({files}, hive_partitioning=false)", [2, 3]),
         ("channel=A+", {"channel": ["A "]}, "(SELECT x, 'A' AS channel FROM read_parquet({files}))", [2, 2]),
+        (
+            "channel=A+",
+            {"channel": ["A "]},
+            "(SELECT x, x::TEXT AS channel FROM {files} f WHERE f.channel = 'B' OR x > 0)",
+            [3, 3],
+        ),
+        pytest.param(
+            "channel=A+",
+            {"channel": ["A "]},
+            "(SELECT replace(channel, '+', ' ') AS channel FROM {files})",
+            [2, 3],
+            marks=pytest.mark.xfail(strict=True, raises=duckdb.Error, reason="the check ignores expressions"),
+        ),
     ],
 )
 def test_sql_accepts_directory_with_plus_sign(tmp_path, grade_query, partition, columns, source, expected_leaves):
     statement = f"CREATE VIEW input AS FROM {source}"
     assert query_grade_partition(tmp_path, grade_query, partition, columns, statement) == expected_leaves
+
+
+def test_sql_accepts_empty_file_in_directory_with_plus_sign(tmp_path, grade_query):
+    columns = dict.fromkeys(["x", "channel"], pa.array([], pa.string()))
+    statement = "CREATE VIEW input AS SELECT 0.5 AS x, channel FROM {files}"
+    assert query_grade_partition(tmp_path, grade_query, "channel=A+", columns, statement) == [3]
+
+
+@pytest.mark.xfail(strict=True, raises=duckdb.Error, reason="the footer does not show whether the cell has a space")
+def test_sql_accepts_file_without_statistics_in_directory_with_plus_sign(tmp_path, grade_query):
+    arguments = ["channel=A+", {"channel": ["A+"]}, "CREATE VIEW input AS FROM {files}"]
+    assert query_grade_partition(tmp_path, grade_query, *arguments, write_statistics=False) == [3, 3]
 
 
 @pytest.mark.parametrize(("operator", "expected_row_count"), [("==", 400), ("!=", 800)])

@@ -80,6 +80,9 @@ def query_wide_decimal_file(directory, policy, statement):
         ("SELECT * REPLACE (z AS x) FROM file", [2, 3]),
         ("SELECT y AS x, file.X AS unused FROM file WHERE z > 0", [2, 3]),
         ("SELECT z AS x FROM file WHERE file.X IS NOT NULL", [2, 3]),
+        ("SELECT z AS x FROM file WHERE file.X IS NOT NULL OR y > 1", [2, 3]),
+        ("SELECT z AS x FROM file WHERE file.X IN (1, 3, 5, 7, 9, 11, 13)", []),
+        ("SELECT z AS x FROM file WHERE file.X IS NOT NULL OR z IN (1, 3, 5, 7, 9, 11, 13)", [2, 3]),
         ("FROM file WHERE part = 2", []),
     ],
 )
@@ -94,8 +97,9 @@ def test_sql_fails_for_wide_decimal_in_a_filter_that_keeps_no_row(tmp_path, thre
         query_wide_decimal_file(tmp_path, json.dumps(policy), "CREATE VIEW input AS FROM file WHERE z > 0")
 
 
-def test_sql_accepts_join_on_wide_decimal(tmp_path, threshold_policy):
-    statement = "CREATE VIEW input AS SELECT a.z AS w FROM file AS a JOIN file USING (x)"
+@pytest.mark.parametrize("clause", ["JOIN file USING (x)", "WHERE x IS NOT NULL USING SAMPLE 100%"])
+def test_sql_accepts_join_or_filter_on_wide_decimal(tmp_path, threshold_policy, clause):
+    statement = f"CREATE VIEW input AS SELECT a.z AS w FROM file AS a {clause}"
     assert query_wide_decimal_file(tmp_path, threshold_policy.replace('"x"', '"w"'), statement) == [2, 3]
 
 
@@ -108,6 +112,9 @@ UNTRACEABLE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reaso
         "CREATE VIEW input AS SELECT x AS w FROM file",
         "CREATE VIEW input AS SELECT 2 * x AS w FROM file WHERE z > 1 OR y < 1 LIMIT 2",
         "CREATE VIEW input AS SELECT z AS w FROM file UNION ALL SELECT x FROM file",
+        "CREATE VIEW input AS SELECT x AS w FROM file WHERE x > 1 OR y < 1",
+        "CREATE VIEW input AS SELECT x AS w FROM file WHERE z IN (0.5, 2, 5, 7, 9, 11, 13)",
+        "CREATE VIEW input AS SELECT x AS w FROM file USING SAMPLE 100%",
         pytest.param("CREATE TABLE input AS SELECT x AS w FROM file", marks=UNTRACEABLE),
         pytest.param("CREATE VIEW input AS SELECT a.x AS w FROM file AS a JOIN file USING (z)", marks=UNTRACEABLE),
     ],
