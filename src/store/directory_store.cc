@@ -51,13 +51,19 @@ class DirectoryStore final : public Store {
   std::optional<Bytes> get_without_barrier(const std::string& key) override {
     std::optional<Bytes> object = read_object(key);
     if (!object) return std::nullopt;
-    return decode_object(key, std::move(*object));
+    try {
+      return decode_object(key, std::move(*object));
+    } catch (const Error&) {
+      check_root();  // A restore in place may be copying the file.
+      throw;
+    }
   }
 
   std::optional<EncodedObject> open_encoded_object(const std::string& key, ReadBarrier barrier) override {
     const std::optional<uint64_t> size = get_size(key);
     if (!size) return std::nullopt;
     if (barrier == ReadBarrier::kDurable) run_barrier(key);
+    if (barrier == ReadBarrier::kNone) check_root();  // The size may be that of a partial copy.
     return EncodedObject{*size, std::bind_front(&DirectoryStore::read_range, this, key)};
   }
 

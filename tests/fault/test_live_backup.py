@@ -1,6 +1,9 @@
 """Backups that are no snapshots, and writes that a restore overtakes."""
 
+import os
+import re
 import shutil
+import signal
 
 import pytest
 from deployment import Deployment, replace_input
@@ -74,6 +77,58 @@ def test_job_whose_inventory_is_lost_is_refused_if_its_input_has_changed(tmp_pat
         status = deployment.start_worker().wait_for_outcome(job_path)
         assert status["state"] == "refused"
         assert "its input has changed" in status["error"]
+
+
+@pytest.mark.parametrize("object_kind", ["manifest", "inventory"])
+def test_refusal_from_half_deleted_store_is_not_saved_in_restored_store(tmp_path, file_faults, object_kind):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker(launcher=file_faults.launcher)
+        job = deployment.generate_job()
+        first_path = worker.submit_job(job)
+        expected_result = worker.wait_for_result(first_path)
+        if object_kind == "manifest":
+            job["manifest"] = worker.wait_for_outcome(first_path)["details"]["manifest"]
+            job.pop("max_bins", None)
+        else:
+            job = replace_input(job, inventory=worker.request_document(first_path + "/outcome")["inventory"])
+        with file_faults.enable_fault("sync_error", "*/store/outcomes/*"):
+            job_path = worker.submit_job(job)
+            file_faults.wait_for_injection("sync_error")
+            kill_worker(worker)
+        backup_directory = copy_store(deployment)
+        # `rm -rf store` has not reached clusters/ yet. The input changes only so that no inventory can be rebuilt.
+        directory_name = "manifests" if object_kind == "manifest" else "inventories"
+        for name in ["leases", "jobs", directory_name, f"outcomes/objects/{directory_name}"]:
+            shutil.rmtree(deployment.store / name)
+        data_directory = tmp_path / "loans6000/data"
+        if object_kind == "inventory":
+            shutil.copytree(data_directory.rename(tmp_path / "pinned"), data_directory)
+            next(data_directory.iterdir()).touch()
+        with file_faults.enable_fault("stop_before_link", f"*/outcomes/{get_job_id(job_path)}"):
+            worker = deployment.start_worker(launcher=file_faults.launcher)
+            os.waitid(os.P_PID, file_faults.wait_for_injection("stop_before_link"), os.WSTOPPED)
+        if object_kind == "inventory":
+            shutil.rmtree(data_directory)
+            (tmp_path / "pinned").rename(data_directory)
+        restore_store(deployment, backup_directory)
+        # A job without a plan continues beside the retries of its save, and must not finish before them.
+        with file_faults.enable_fault("blocked_read", "*.parquet"):
+            worker.process.send_signal(signal.SIGCONT)
+            wait_until(lambda: re.search("outcome is durable|error discarded", worker.log_path.read_text()))
+            assert worker.request_document(job_path)["state"] != "refused"
+            file_faults.wait_for_injection("blocked_read")
+        assert worker.wait_for_result(job_path) == expected_result
+
+
+def test_half_copied_record_is_unavailable_until_restore_has_copied_clusters(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        job_path = worker.submit_job(deployment.generate_job())
+        worker.wait_for_result(job_path)
+        shutil.rmtree(deployment.store / "clusters")
+        record_path = deployment.store / "records" / get_job_id(job_path)
+        record_path.write_bytes(record_path.read_bytes()[:100])
+        assert worker.send_request("GET", job_path + "/result").status == 503
 
 
 def test_running_worker_restores_index_entry_that_is_removed_after_its_start(tmp_path, file_faults):

@@ -27,7 +27,8 @@ std::string get_inventory_key(const std::string& digest) {
 }
 
 [[noreturn]] void throw_not_found(const std::string& digest) {
-  throw NotFoundError(
+  throw MissingObjectError(
+      get_inventory_key(digest),
       fmt::format("cannot find inventory={} in the store; create it with `exactsplit inventory`", digest));
 }
 
@@ -176,8 +177,10 @@ void InventoryService::restore_inventory(const JobRecord& record, const std::str
   if (has_inventory(digest)) return;
   if (const auto cached = inventories_.find(digest)) return store_inventory(*cached);
   if (create_job_inventory(record, task_runner, memory)->digest == digest) return;
-  throw_refused("cannot resume the job: the store lacks its inventory={}, and its input has changed; submit it again",
-                digest);
+  throw MissingObjectError(
+      get_inventory_key(digest),
+      fmt::format("cannot resume the job: the store lacks its inventory={}, and its input has changed; submit it again",
+                  digest));
 }
 
 bool InventoryService::has_inventory(const std::string& digest) {

@@ -23,6 +23,7 @@
 #include "worker/engine/crash_history.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
+#include "worker/not_found_error.h"
 #include "worker/relay/object_relay.h"
 
 namespace exactsplit {
@@ -120,6 +121,19 @@ bool JobLoader::is_record_stored() {
   return true;
 }
 
+void JobLoader::record_missing_object(const MissingObjectError& error) {
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::count(missing_keys_, error.get_key()) == 0) missing_keys_.push_back(error.get_key());
+}
+
+bool JobLoader::is_missing_object_restored() {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::string> keys = missing_keys_;
+  lock.unlock();
+  return std::ranges::any_of(
+      keys, [this](const std::string& key) { return get_content_object_size(get_store(), key).has_value(); });
+}
+
 std::shared_ptr<const JobRecord> JobLoader::load_record(const Upstream& upstream) {
   if (const std::lock_guard lock(mutex_); record_) return record_;
   JobStore& job_store = resources_.services.job_store;
@@ -185,6 +199,9 @@ void JobLoader::run_with_file_list(const std::function<void(FileListMemory&)>& a
     memory.run_attempts(kMemoryTimeout, [&] { attempt(memory); });
   } catch (const FileListBusyError&) {
     awaited_file_list_bytes_ = memory.get_awaited_bytes();
+    throw;
+  } catch (const MissingObjectError& error) {
+    record_missing_object(error);
     throw;
   } catch (const MissingBucketError& error) {
     if (!may_wait_for_bucket(error, attempt_time)) throw;
@@ -326,8 +343,13 @@ void JobLoader::reserve_manifest_memory(const wire::JobSummary& job) {
 
 JobLoader::ManifestLoader JobLoader::start_manifest_load(const std::string& digest, const Upstream& upstream,
                                                          uint64_t prefaulted_bytes) {
-  const auto load_manifest = [&relay = resources_.services.object_relay, digest, upstream] {
-    return relay.load_manifest(digest, upstream);
+  const auto load_manifest = [this, digest, upstream] {
+    try {
+      return resources_.services.object_relay.load_manifest(digest, upstream);
+    } catch (const MissingObjectError& error) {
+      record_missing_object(error);
+      throw;
+    }
   };
   // The future's destructor waits, so this loader outlives the thread.
   const std::shared_future first_attempt = std::async(std::launch::async, [=, this] {

@@ -20,6 +20,7 @@
 namespace exactsplit {
 
 class MissingBucketError;
+class MissingObjectError;
 struct CrashHistory;
 struct Inventory;
 
@@ -48,6 +49,8 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   void bind_new_record(uint64_t record_checksum) { is_new_job_ = bind_record(record_checksum); }
   // Returns whether the store still has that record. A restore from a backup may have removed or replaced it.
   bool is_record_stored();
+  // Returns whether the store has a manifest or inventory that an earlier load found missing, as during a restore.
+  bool is_missing_object_restored();
 
   // `upstream` is the worker that relays stored objects to this one.
   using Upstream = std::optional<WorkerIdentity>;
@@ -103,6 +106,7 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   // Reserves an estimate for the cited manifest, which is loaded during the steps before the program reserves it.
   void reserve_manifest_memory(const wire::JobSummary& job);
   ManifestLoader start_manifest_load(const std::string& digest, const Upstream& upstream, uint64_t prefaulted_bytes);
+  void record_missing_object(const MissingObjectError& error);
   // Lets idle threads fault in the cache's pages until it has `size_bytes` of them.
   void prefault_pages(uint64_t size_bytes);
   // Runs `attempt` with a reservation for the file list. Throws FileListBusyError if other work holds the memory.
@@ -153,6 +157,7 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   std::shared_ptr<const void> pending_write_;
   std::vector<std::string> compared_uris_;  // Of the last update_blocked_uri.
   std::optional<std::string> blocked_uri_;
+  std::vector<std::string> missing_keys_;
 };
 
 }  // namespace exactsplit

@@ -63,6 +63,12 @@ void check_store_is_writable(const PlanPointer& plan, const JobLoader& loader) {
 
 void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store) {
   if (!loader.is_record_stored()) return;
+  // A restore in place may delete the object before clusters/. The job stays in the index, so it is adopted again.
+  if (completion.error && loader.is_missing_object_restored()) {
+    log_info(loader.get_job_id(), "error discarded, because a missing object has been restored: {}",
+             completion.error->what());
+    return;
+  }
   loader.set_write_pending(true);
   try {
     const OutcomeState state = save_outcome(completion, loader, job_store);

@@ -27,9 +27,11 @@ std::string append_checksum(const std::string& store_key, uint64_t checksum) {
 }
 
 void throw_manifest_not_found(const std::string& digest) {
-  throw NotFoundError(fmt::format(
-      "cannot find manifest={} in the store; create it with `exactsplit manifest freeze` or `manifest import`",
-      digest));
+  throw MissingObjectError(
+      get_manifest_key(digest),
+      fmt::format(
+          "cannot find manifest={} in the store; create it with `exactsplit manifest freeze` or `manifest import`",
+          digest));
 }
 
 ObjectRelay::ObjectRelay(Store& store, PeerClient peer_client, uint64_t cache_bytes, uint64_t memory_limit)
