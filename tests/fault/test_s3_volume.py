@@ -69,3 +69,13 @@ def test_commands_do_not_create_store_on_empty_volume(tmp_path, address):
             assert not (tmp_path / "empty/data" / BUCKET / "store").exists()
             deployment.read_output("cluster", "credentials", "--store", STORE)
             deployment.read_output("list", "--store", STORE)
+
+
+def test_other_spelling_of_endpoint_does_not_create_store_on_empty_volume(tmp_path, address):
+    with contextlib.ExitStack() as stack:
+        with run_minio(tmp_path / "volume", address):
+            deployment = stack.enter_context(Deployment(tmp_path, STORE, get_client_variables(address)))
+        with run_minio(tmp_path / "empty", address):
+            environment = deployment.environment | {"AWS_ENDPOINT_URL": f"http://{address}/"}
+            assert "mount" in run_command("list", "--store", STORE, exit_code=2, env=environment).stderr
+            assert not (tmp_path / "empty/data" / BUCKET / "store").exists()

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+#include <cctype>
 #include <set>
 
 #include "cli/files.h"
@@ -35,12 +37,29 @@ bool may_be_unmounted(fs::path directory) {
   return fs::is_empty(directory, error) && !error;
 }
 
+// Returns one text for the spellings of `url` that name the same server without a DNS lookup.
+std::string normalize_endpoint(const std::string& url) {
+  const size_t scheme_end = url.find("://");
+  if (scheme_end == std::string::npos) return url.empty() ? url : normalize_endpoint("https://" + url);
+  const size_t path_begin = std::min(url.find('/', scheme_end + 3), url.size());
+  std::string origin = url.substr(0, path_begin);
+  std::ranges::transform(origin, origin.begin(), [](unsigned char byte) { return std::tolower(byte); });
+  if (origin.ends_with(origin.starts_with("https:") ? ":443" : ":80")) origin.erase(origin.rfind(':'));
+  constexpr std::string_view kLocalhost = "://localhost";
+  if (origin.substr(scheme_end, origin.find(':', scheme_end + 1) - scheme_end) == kLocalhost)
+    origin.replace(scheme_end, kLocalhost.size(), "://127.0.0.1");
+  const std::string path = url.substr(path_begin);
+  return origin + path.substr(0, path.find_last_not_of('/') + 1);
+}
+
 // Returns what identifies a store in the history: its normalized directory, or its server and URI.
-std::string get_store_location(const std::string& store_uri) {
+std::string get_store_location(const std::string& store_uri, bool normalizes_endpoint = true) {
   if (const auto path = parse_store_directory(store_uri)) {
     return (fs::absolute(*path) / "").lexically_normal().parent_path();
   }
-  return get_configured_endpoint() + ' ' + store_uri.substr(0, store_uri.find_last_not_of('/') + 1);
+  const std::string endpoint = get_configured_endpoint();
+  return (normalizes_endpoint ? normalize_endpoint(endpoint) : endpoint) + ' ' +
+         store_uri.substr(0, store_uri.find_last_not_of('/') + 1);
 }
 
 std::string get_abandonment_key(const std::string& cluster_id, const std::string& pool_id) {
@@ -79,6 +98,12 @@ class StoreRegistration {
     if (lock_file_ && !is_cluster_registered(*store_, cluster_id_))
       acquire_file_lock(lock_file_.get(), credentials_path_, std::chrono::seconds(30));
     previous_mount_point_ = read_file(history_path_);
+    is_recorded_ = previous_mount_point_.has_value();
+    if (!is_recorded_) {  // Releases up to 0.4.1 recorded the endpoint verbatim.
+      previous_mount_point_ =
+          read_file(history_directory_ /
+                    compute_sha256(cluster_id_ + get_store_location(store_uri, /*normalizes_endpoint=*/false)));
+    }
     is_new_store_ = !is_cluster_registered(*store_, cluster_id_);
   }
 
@@ -108,7 +133,7 @@ class StoreRegistration {
     if (fs::create_directory(history_directory_, error) && is_copy)
       replace_file(history_directory_ / kIncompleteHistoryName, "");
     // Credentials may lie in a read-only directory.
-    if (mount_point != previous_mount_point_ && ::access(history_directory_.c_str(), W_OK) == 0) {
+    if ((!is_recorded_ || mount_point != previous_mount_point_) && ::access(history_directory_.c_str(), W_OK) == 0) {
       replace_file(history_path_, mount_point);
     }
     return cluster_id_;
@@ -143,6 +168,7 @@ class StoreRegistration {
   fs::path history_path_;
   std::unique_ptr<FILE, int (*)(FILE*)> lock_file_;
   std::optional<Bytes> previous_mount_point_;
+  bool is_recorded_ = false;   // Whether history_path_ exists.
   bool is_new_store_ = false;  // Whether the store lacks cluster_id_.
 };
 
