@@ -19,4 +19,8 @@ also pauses the successor for 0.7 s.
 
 **Open.** The history is lost if every worker that knows it ends before a handover. An independent tester of faults saw that after two SIGTERMs.
 It repeated in 5 of 48 runs: in the one examined, the successor exited before the announcement reached it. A kill of a job's only member
-always shows it (`test_report_keeps_plans_when_no_member_survives`). A fix needs the history in the store, and was not tried. The result is not affected.
+always shows it (`test_report_keeps_plans_when_no_member_survives`). The result is not affected.
+
+Reading the stored plans was considered, and not built. They have neither a start time nor a phase, so the report would still lack the phases.
+And `adopt_earlier_history` keeps the history that begins first, so such a partial one would displace the complete one of a surviving member.
+A fix needs the history itself in the store, which adds puts to jobs without faults.

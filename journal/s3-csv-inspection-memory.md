@@ -16,7 +16,7 @@
 Without them, a job still took 72 MiB of 64: on Linux 7.3 with ext4, 56 MiB were mapped from the program and its libraries.
 
 **Fix.** All such threads of a process share an eighth of the limit above 64 MiB. An inspection always has its calling thread, and starts
-others only while that memory has room. It never waits, so a blocked read stalls no other inspection. Below 96 MiB, a worker within 16 MiB
+others only while that memory has room. It never waits for them. Below 96 MiB, a worker within 16 MiB
 of its limit unmaps its code pages, of which about half are mapped again.
 
 **Tests.** `test_csv_job_stays_within_smallest_memory_limit` and `test_inventory_of_gzip_objects_stays_within_memory_limit` in
@@ -25,6 +25,11 @@ of its limit unmaps its code pages, of which about half are mapped again.
 **Cost.** Below 144 MiB, large files are inspected by one thread. With 64 MiB, the gzip job took 10 s instead of 7, and with 1 GiB 2.9 s instead of 2.7.
 That was on loopback; a distant server costs more. A Parquet file whose name lacks `.parquet` counts as CSV.
 
-**Open.** The calling thread of an HTTP request is not counted, so 16 concurrent inventories of 12 MiB objects take 120 MiB of 64 (1,612 before).
-Reserving its block like a file list was not built, because CSV inventories would then get status 503 beside a large job.
-`test_concurrent_csv_inventories_stay_within_smallest_memory_limit` is expected to fail.
+**Concurrent requests.** The calling thread of an HTTP request was not counted, so 16 concurrent inventories of 12 MiB objects took 120 MiB of 64.
+Reserving its block like a file list would give status 503 beside a large job. Instead, the CSV files of all inventory requests wait in one queue
+until they fit in that eighth plus one block, and the peak is 54 MiB. Jobs, Parquet files, small files and remembered results do not enter the queue, and a file
+whose system call has been blocked for 3 s no longer counts. Tests: `test_concurrent_csv_inventories_stay_within_smallest_memory_limit` and
+`test_blocked_csv_inventory_does_not_keep_the_memory_that_another_needs`.
+
+At a low limit, a request waits for the files of earlier ones, and for their S3 timeouts. In one run each, 24 requests for gzip files on two workers took
+4.1 s instead of 1.3 at 64 MiB, 4.2 s instead of 1.1 at 128 MiB, and no longer at 512 MiB.

@@ -31,6 +31,8 @@ void limit_io_thread_memory(uint64_t memory_limit) {
   max_thread_bytes = std::max(kMinBytes, (memory_limit - std::min(memory_limit, kProcessBytes)) / 8);
 }
 
+uint64_t get_io_thread_memory_limit() { return max_thread_bytes; }
+
 bool try_start_thread(std::vector<std::jthread>& threads, const std::function<void()>& function) {
   try {
     threads.emplace_back(function);

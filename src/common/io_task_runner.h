@@ -13,6 +13,7 @@ bool try_start_thread(std::vector<std::jthread>& threads, const std::function<vo
 
 // Derives from --memory-limit how much the additional threads of all IoTaskRunners may allocate together.
 void limit_io_thread_memory(uint64_t memory_limit);
+uint64_t get_io_thread_memory_limit();
 
 // Runs tasks that mostly wait for the store, files or peers on temporary threads, outside the engine's thread pool.
 class IoTaskRunner : public TaskRunner {

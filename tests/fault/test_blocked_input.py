@@ -72,6 +72,19 @@ def test_inventory_request_names_the_file_whose_read_blocks(deployment, file_fau
     wait_until(lambda: worker.send_request("POST", "/v1/inventories", {"job": job}).status == 200)
 
 
+def test_blocked_csv_inventory_does_not_keep_the_memory_that_another_needs(deployment, file_faults, tmp_path):
+    job = replace_input(deployment.generate_job(), expected_row_count=50_000)
+    blocked_path, healthy_path = tmp_path / "blocked.csv", tmp_path / "healthy.csv"
+    for path in blocked_path, healthy_path:
+        path.write_bytes(b"x,y\n" + (b"7" * 61 + b",1\n") * 50_000)
+    deployment.memory_limit = "64MiB"
+    worker = start_worker(deployment, launcher=file_faults.launcher)
+    with ThreadPoolExecutor() as executor, file_faults.enable_fault("blocked_read", "*/blocked.csv"):
+        executor.submit(create_inventory, worker, replace_input(job, paths=[str(blocked_path)]))
+        file_faults.wait_for_injection("blocked_read")
+        assert create_inventory(worker, replace_input(job, paths=[str(healthy_path)]))
+
+
 @pytest.mark.parametrize("cites_inventory", [False, True])
 @pytest.mark.parametrize("is_cancelled", [False, True])
 def test_job_ends_although_the_reads_of_others_block(deployment, file_faults, cites_inventory, is_cancelled):

@@ -344,11 +344,11 @@ def test_inventory_of_gzip_objects_stays_within_memory_limit(proxy, deployment, 
         assert worker.request_document("/v1/inventories", {"job": job})["row_count"] == 600_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first thread of a request has an uncharged block")
 def test_concurrent_csv_inventories_stay_within_smallest_memory_limit(proxy, deployment):
     request_count = 16
     for index in range(request_count):
         proxy.put_object(f"table/{index}/rows.csv", b"x,y\n" + (b"7" * 61 + b",1\n") * 200_000)
     jobs = [replace_input(JOB, paths=[f"s3://{BUCKET}/table/{index}"]) for index in range(request_count)]
     with deployment.start_checked_worker(64) as worker, ThreadPoolExecutor(request_count) as executor:
-        list(executor.map(lambda job: worker.send_request("POST", "/v1/inventories", {"job": job}), jobs))
+        documents = executor.map(lambda job: worker.request_document("/v1/inventories", {"job": job}), jobs)
+        assert [document["row_count"] for document in documents] == [200_000] * request_count

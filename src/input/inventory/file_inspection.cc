@@ -12,6 +12,7 @@
 #include "input/inventory/content_digest.h"
 #include "input/inventory/duplicate_files.h"
 #include "input/inventory/input_snapshot.h"
+#include "input/inventory/inspection_reservation.h"
 #include "input/inventory/pinned_csv_options.h"
 #include "input/io/file_memo.h"
 #include "input/io/file_operation.h"
@@ -67,6 +68,10 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
     if (file.row_count == 0) file.column_names = footer.schema->names.get_names();
     return file;
   }
+  const ReadingScope* scope = ReadingScope::get_current();
+  const bool is_inventory_request = scope != nullptr && scope->get_crashing_versions() != nullptr;
+  const InspectionReservation reservation(
+      file.uri, is_inventory_request ? estimate_inspection_bytes(file.uri, file.size_bytes) : 0);
   const CsvContent content = open_csv_content(reader, csv_options.syntax.encoding);
   if (is_blank_content(content)) return file;
   const CsvOptions options = apply_pinned_csv_layout(content, csv_options);

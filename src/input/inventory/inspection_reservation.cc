@@ -1,0 +1,58 @@
+#include "input/inventory/inspection_reservation.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <vector>
+
+#include "common/io_task_runner.h"
+#include "input/csv/csv_limits.h"
+#include "input/io/file_operation.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kMaxUnreservedBytes = uint64_t{1} << 20;
+constexpr std::chrono::seconds kBlockedCallTimeout{3};
+constexpr std::chrono::milliseconds kBlockedCallCheckInterval{250};
+
+struct ReservationQueue {
+  std::mutex mutex;
+  std::condition_variable release_condition;
+  std::vector<const InspectionReservation*> reservations;  // Both granted and waiting ones, in order of arrival.
+};
+
+ReservationQueue& get_queue() {
+  static auto* const queue = new ReservationQueue;  // Blocked threads may outlive static objects.
+  return *queue;
+}
+
+}  // namespace
+
+InspectionReservation::InspectionReservation(std::string uri, uint64_t size_bytes)
+    : uri_(std::move(uri)), size_bytes_(size_bytes) {
+  if (size_bytes_ <= kMaxUnreservedBytes) return;
+  ReservationQueue& queue = get_queue();
+  std::unique_lock lock(queue.mutex);
+  queue.reservations.push_back(this);
+  while (!fits_in_limit()) queue.release_condition.wait_for(lock, kBlockedCallCheckInterval);
+}
+
+InspectionReservation::~InspectionReservation() {
+  ReservationQueue& queue = get_queue();
+  const std::scoped_lock lock(queue.mutex);
+  if (std::erase(queue.reservations, this) != 0) queue.release_condition.notify_all();
+}
+
+bool InspectionReservation::fits_in_limit() const {
+  const std::vector<std::string> blocked_uris = list_blocked_uris(kBlockedCallTimeout);
+  uint64_t earlier_bytes = 0;
+  for (const InspectionReservation* reservation : get_queue().reservations) {
+    if (reservation == this) break;
+    if (!std::ranges::binary_search(blocked_uris, reservation->uri_)) earlier_bytes += reservation->size_bytes_;
+  }
+  const uint64_t total_bytes = earlier_bytes + size_bytes_;
+  return total_bytes <= kMaxCsvTaskBytes || total_bytes - kMaxCsvTaskBytes <= get_io_thread_memory_limit();
+}
+
+}  // namespace exactsplit

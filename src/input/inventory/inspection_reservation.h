@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace exactsplit {
+
+// Reserves memory for the inspection of one CSV file by an inventory request, whose thread no other budget covers.
+class InspectionReservation {
+ public:
+  // Waits, in order of arrival, until the process's reservations fit in get_io_thread_memory_limit() plus one task.
+  // Those of files with a blocked system call do not count. A small `size_bytes` never waits, and none may exceed
+  // kMaxCsvTaskBytes.
+  InspectionReservation(std::string uri, uint64_t size_bytes);
+  InspectionReservation(const InspectionReservation&) = delete;
+  InspectionReservation& operator=(const InspectionReservation&) = delete;
+  ~InspectionReservation();
+
+ private:
+  // Returns whether this reservation fits beside those that arrived earlier. Requires the queue's mutex.
+  [[nodiscard]] bool fits_in_limit() const;
+
+  std::string uri_;
+  uint64_t size_bytes_;
+};
+
+}  // namespace exactsplit
