@@ -16,3 +16,17 @@ less time than their decoding took, keep their space: otherwise each block of a 
 **Test.** `tests/integration/test_descriptor_limit.py`.
 
 **Cost.** A file may be decoded more than once. Below 16,384 descriptors, a worker allows at most a quarter of them as connections.
+
+## S3 connections
+
+**Found by** an independent tester of the core (`s3_connections_exhaust_descriptors`).
+
+**Symptom.** With a hard limit of 1,024 and an S3 store, 55 to 83 of 180 small jobs ended, and the worker accepted no connection.
+
+**Cause.** Each of two clients kept up to 256 libcurl handles with three descriptors each.
+
+**Fix.** A client has one handle for each 32 descriptors of the limit, and further requests wait for one.
+
+**Test.** `test_s3_connections_stay_within_their_share`.
+
+**Cost.** Fewer concurrent S3 requests below a hard limit of 8,192. Input in several regions has a client for each.

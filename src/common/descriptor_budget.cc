@@ -9,11 +9,13 @@ namespace exactsplit {
 DescriptorBudget compute_descriptor_budget() {
   constexpr int64_t kMaxTemporaryFileCount = 512;
   constexpr int64_t kMaxHttpConnectionCount = 4096;
-  constexpr int64_t kOtherDescriptorCount = 8192;  // Includes both of the above.
+  constexpr int64_t kMaxS3ConnectionCount = 256;
+  constexpr int64_t kOtherDescriptorCount = 8192;  // Includes all of the above.
   const int64_t limit = ::sysconf(_SC_OPEN_MAX);
   return {.input_file_count = std::max(limit / 4, limit - kOtherDescriptorCount),
           .temporary_file_count = std::min(limit / 16, kMaxTemporaryFileCount),
-          .http_connection_count = std::min(limit / 4, kMaxHttpConnectionCount)};
+          .http_connection_count = std::min(limit / 4, kMaxHttpConnectionCount),
+          .s3_connection_count = std::clamp<int64_t>(limit / 32, 1, kMaxS3ConnectionCount)};
 }
 
 }  // namespace exactsplit

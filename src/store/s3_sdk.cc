@@ -11,13 +11,12 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "common/descriptor_budget.h"
 #include "store/aws_profile_file.h"
 #include "store/s3_http_client.h"
 
 namespace exactsplit {
 namespace {
-
-constexpr unsigned kMaxConnectionCount = 256;
 
 // Returns the first non-empty value, or an empty string.
 std::string get_first_variable(std::initializer_list<const char*> names) {
@@ -86,7 +85,7 @@ Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options, co
   configuration.endpointOverride = options.endpoint_url.empty() ? get_configured_endpoint() : options.endpoint_url;
   configuration.useVirtualAddressing = configuration.endpointOverride.empty() || requires_virtual_addressing();
   configuration.caFile = find_ca_file();
-  configuration.maxConnections = kMaxConnectionCount;
+  configuration.maxConnections = static_cast<unsigned>(compute_descriptor_budget().s3_connection_count);
   configuration.connectTimeoutMs = configuration.requestTimeoutMs = options.stall_timeout.count();
   configuration.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(0);
   configuration.disableExpectHeader = true;

@@ -4,11 +4,15 @@ import contextlib
 import json
 import os
 import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 from deployment import Deployment
+from s3_fault_proxy import run_fault_proxy
+from s3_servers import BUCKET
 
 DESCRIPTOR_LIMIT = 256
 LAUNCHER = ("sh", "-c", f'ulimit -n {DESCRIPTOR_LIMIT} && exec "$@"', "sh")
@@ -65,3 +69,29 @@ def test_idle_connections_leave_descriptors_for_the_store(deployment):
     job_path = worker.submit_job(job)
     assert len(os.listdir(f"/proc/{worker.process.pid}/fd")) < DESCRIPTOR_LIMIT * 3 // 4
     assert json.loads(worker.wait_for_result(job_path))["row_count"] == 6000
+
+
+@pytest.mark.parametrize(("option", "is_limited"), [("-n", True), ("-Sn", False)], ids=["hard_limit", "soft_limit"])
+def test_s3_connections_stay_within_their_share(tmp_path, option, is_limited):
+    request_count, active_handlers, active_counts = 40, set(), []
+
+    def delay_lookup(handler):
+        if "records/" in handler.key:
+            active_handlers.add(handler)
+            active_counts.append(len(active_handlers))
+            time.sleep(1)
+            active_handlers.remove(handler)
+        handler.forward_request()
+
+    with (
+        run_fault_proxy(tmp_path) as proxy,
+        Deployment(tmp_path, f"s3://{BUCKET}/store", proxy.variables) as deployment,
+    ):
+        worker = deployment.start_worker(
+            launcher=("sh", "-c", f'ulimit {option} {DESCRIPTOR_LIMIT} && exec "$@"', "sh")
+        )
+        proxy.serve_request = delay_lookup
+        with ThreadPoolExecutor(request_count) as pool:
+            paths = [f"/v1/jobs/{index:024x}" for index in range(request_count)]
+            assert set(pool.map(lambda path: worker.send_request("GET", path).status, paths)) == {404}
+    assert (max(active_counts) <= DESCRIPTOR_LIMIT // 32) == is_limited

@@ -4,6 +4,7 @@
 #include "cli/options/credentials_option.h"
 #include "cli/options/worker_resources.h"
 #include "net/address.h"
+#include "net/socket.h"
 #include "worker/process/worker.h"
 
 namespace exactsplit {
@@ -17,6 +18,7 @@ struct WorkerCommandOptions {
 };
 
 void start_worker(const WorkerCommandOptions& options) {
+  raise_descriptor_limit();  // The store's client takes its share of the limit when it is first used.
   WorkerOptions worker = options.worker;
   options.resources.apply_options(worker);
   worker.credentials_path = options.credentials.get_path();
