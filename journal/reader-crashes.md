@@ -85,3 +85,7 @@ replacement after one crash.
 **Test.** `test_holders_refuse_inventory_request_for_crashing_local_file`.
 
 **Cost.** One crash before a `local://` file is rewritten and one after it count together.
+
+**Regression**, found by an independent tester. Two crashing copies refused the request although a third was intact, because one holder's refusal was that
+of the request. A holder now reports only the URI of such a copy, as it does for a denied one. The request is refused if no worker has a readable replica,
+or gets 503 with the same message while a worker is unreachable. Test: `test_intact_replica_serves_inventory_request_beside_crashing_copies`.

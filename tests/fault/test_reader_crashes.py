@@ -334,6 +334,24 @@ def test_holders_refuse_inventory_request_for_crashing_local_file(tmp_path, file
         assert f'{path.name}"]: workers crashed' in response.document["error"]
 
 
+def test_intact_replica_serves_inventory_request_beside_crashing_copies(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        job = replace_input(deployment.generate_job("--files", 3), paths=["local://data"], expected_row_count=6000)
+        path = next(tmp_path.rglob("*.parquet"))
+        directories = [shutil.copytree(path.parents[1], tmp_path / f"copy{index}") for index in range(3)]
+
+        def start_holder(directory):
+            return deployment.start_worker("--data-directory", directory, launcher=file_faults.launcher)
+
+        acceptor, holders = deployment.start_worker(), [start_holder(directory) for directory in directories]
+        with file_faults.enable_fault("crash_on_read", f"*/copy[01]/data/{path.name}"):
+            acceptor.request_document("/v1/inventories", {"job": job})
+            wait_until(lambda: count_live_workers(holders) == 1)
+            holders += [start_holder(directory) for directory in directories[:2]]
+            assert acceptor.request_document("/v1/inventories", {"job": job})["row_count"] == 6000
+            assert count_live_workers(holders) == 3
+
+
 def test_crashes_of_one_restarted_worker_do_not_refuse_inventory_request(tmp_path, file_faults):
     with Deployment(tmp_path) as deployment:
         job = deployment.generate_job()

@@ -101,6 +101,32 @@ constexpr const char* kDeniedVersion = "denied";
 
 bool is_denied(const InputFile& file) { return is_local_uri(file.uri) && file.version == kDeniedVersion; }
 
+// It does the same for a copy whose version has crashed its readers.
+constexpr const char* kCrashingVersion = "crashing";
+
+bool is_crashing(const InputFile& file) { return is_local_uri(file.uri) && file.version == kCrashingVersion; }
+
+bool is_unreadable(const InputFile& file) { return is_denied(file) || is_crashing(file); }
+
+std::string describe_crashing_files(const std::vector<std::string>& uris) {
+  return fmt::format(
+      "cannot read the files {}: workers crashed while reading them in the last {} minutes; rewrite or remove the "
+      "files",
+      uris, kRequestCrashRetention.count());
+}
+
+// Returns the message for the crashing copies of which `files` has no readable replica, or "".
+std::string find_crashes_without_replica(const std::vector<InputFile>& files) {
+  std::set<std::string> uris;
+  for (const InputFile& file : files) {
+    if (is_crashing(file)) uris.insert(file.uri);
+  }
+  for (const InputFile& file : files) {
+    if (!is_unreadable(file)) uris.erase(file.uri);
+  }
+  return uris.empty() ? "" : describe_crashing_files({uris.begin(), uris.end()});
+}
+
 bool may_read_file(const std::string& uri, const std::filesystem::path& data_directory) {
   try {
     check_read_permission(uri, data_directory);
@@ -120,7 +146,7 @@ std::string find_denial_without_replica(const JobInput& input, const std::vector
   std::unordered_set<std::string_view> readable_uris;
   uint64_t row_count = 0;
   for (const InputFile& file : files) {
-    if (!is_denied(file) && readable_uris.insert(file.uri).second) row_count += file.row_count;
+    if (!is_unreadable(file) && readable_uris.insert(file.uri).second) row_count += file.row_count;
   }
   for (size_t index = 0; index < files.size(); ++index) {
     if (readable_uris.contains(files[index].uri)) continue;
@@ -193,21 +219,22 @@ Bytes encode_request(nlohmann::json request) {
   return request.dump();
 }
 
-// Throws kRefused if one of `uris` still has a version that the calling thread's scope names as crashing.
-void check_crashing_versions(const std::vector<std::string>& uris, const std::filesystem::path& data_directory) {
+// Returns whether `uri` still has a version that the calling thread's scope names as crashing.
+bool has_crashing_version(const std::string& uri, const std::filesystem::path& data_directory) {
   const ReadingScope* scope = ReadingScope::get_current();
-  if (scope == nullptr || scope->get_crashing_versions() == nullptr) return;
+  if (scope == nullptr || scope->get_crashing_versions() == nullptr) return false;
+  return std::ranges::any_of(*scope->get_crashing_versions(), [&](const auto& entry) {
+    return entry.first == uri && is_same_version(fetch_file_status(uri, data_directory).version, entry.second);
+  });
+}
+
+// Throws kRefused if one of `uris` has a crashing version.
+void check_crashing_versions(const std::vector<std::string>& uris, const std::filesystem::path& data_directory) {
   std::vector<std::string> refused_uris;
-  for (const auto& [uri, version] : *scope->get_crashing_versions()) {
-    if (std::ranges::find(uris, uri) != uris.end() &&
-        is_same_version(fetch_file_status(uri, data_directory).version, version))
-      refused_uris.push_back(uri);
+  for (const std::string& uri : uris) {
+    if (has_crashing_version(uri, data_directory)) refused_uris.push_back(uri);
   }
-  if (refused_uris.empty()) return;
-  throw_refused(
-      "cannot read the files {}: workers crashed while reading them in the last {} minutes; rewrite or remove the "
-      "files",
-      refused_uris, kRequestCrashRetention.count());
+  if (!refused_uris.empty()) throw_refused("{}", describe_crashing_files(refused_uris));
 }
 
 Bytes encode_response(const nlohmann::json& response) {
@@ -530,13 +557,15 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
     listing_request.update({{"defers_staged_files", false}, {"staged_uris", *staged_uris}});
     collect_files();
   }
-  const std::string denial = find_denial_without_replica(
-      input, files, listing_denial, [&](size_t index) { return workers[holder_indices[index]].api_address; });
-  if (!denial.empty()) {
-    if (unreachable_addresses.empty()) throw_refused("{}", denial);
-    throw_unreachable_holders(denial, unreachable_addresses);
-  }
-  const auto is_unpinned = [](const InputFile& file) { return is_uninspected(file) || is_denied(file); };
+  const auto check_refusal = [&](const std::string& refusal) {
+    if (refusal.empty()) return;
+    if (unreachable_addresses.empty()) throw_refused("{}", refusal);
+    throw_unreachable_holders(refusal, unreachable_addresses);
+  };
+  check_refusal(find_crashes_without_replica(files));
+  check_refusal(find_denial_without_replica(input, files, listing_denial,
+                                            [&](size_t index) { return workers[holder_indices[index]].api_address; }));
+  const auto is_unpinned = [](const InputFile& file) { return is_uninspected(file) || is_unreadable(file); };
   for (size_t index = 0; index < files.size(); ++index) {
     if (is_unpinned(files[index])) holder_indices[index] = SIZE_MAX;
   }
@@ -612,10 +641,14 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
   std::map<std::string, const char*> omitted_versions_by_uri;
   const auto is_omitted = [&](const std::string& uri) {
     if (staged_uris.contains(uri)) return true;
-    const bool is_deferred = defers_staged_files && may_be_staged(uri);
-    if (!is_deferred && (!reports_denied_files || may_read_file(uri, data_directory_))) return false;
-    omitted_versions_by_uri[uri] = is_deferred ? kUninspectedVersion : kDeniedVersion;
-    return true;
+    if (defers_staged_files && may_be_staged(uri)) {
+      omitted_versions_by_uri[uri] = kUninspectedVersion;
+    } else if (reports_denied_files && !may_read_file(uri, data_directory_)) {
+      omitted_versions_by_uri[uri] = kDeniedVersion;
+    } else if (has_crashing_version(uri, data_directory_)) {
+      omitted_versions_by_uri[uri] = kCrashingVersion;
+    }
+    return omitted_versions_by_uri.contains(uri);
   };
   std::string listing_denial;
   std::vector<InputFile> files =
