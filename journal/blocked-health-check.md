@@ -8,6 +8,9 @@
 
 **Fix.** It responds with 503 after 5 s.
 
+An independent tester found that an HTTP/1.0 response still ended only with the lookup, because the connection was closed after it. The server now closes
+its output first.
+
 **Test.** `test_health_check_fails_promptly_while_store_blocks`.
 
 **Cost.** One thread for each such request. A store that takes over 5 s for a lookup makes the check fail.

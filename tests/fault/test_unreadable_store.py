@@ -1,6 +1,7 @@
 """One worker can write its lease, but the store denies some of its other requests."""
 
 import re
+import socket
 import threading
 import time
 from pathlib import Path
@@ -111,6 +112,11 @@ def test_health_check_fails_promptly_while_store_blocks(tmp_path):
         proxy.serve_request = block_request
         start_time = time.monotonic()
         assert worker.send_request("GET", "/healthz").status == 503
+        assert time.monotonic() - start_time < 15
+        start_time = time.monotonic()
+        with socket.create_connection(tuple(worker.address.split(":"))) as connection:
+            connection.sendall(b"GET /healthz HTTP/1.0\r\n\r\n")
+            assert connection.makefile("rb").read().split()[1] == b"503"
         assert time.monotonic() - start_time < 15
         resumed.set()
         wait_until(lambda: worker.send_request("GET", "/healthz").status == 200)

@@ -176,16 +176,18 @@ class Exchange {
 
   asio::awaitable<void> write_response(bool is_keep_alive) {
     Bytes output = format_response_header(response_, is_keep_alive, header_.accepts_chunks);
-    if (response_.read_chunk) co_return co_await stream_response(output);
+    if (response_.read_chunk) co_return co_await stream_response(output, is_keep_alive);
     if (response_.body.size() <= kSmallBodySize) output += std::exchange(response_.body, {});
     co_await stream_.write_bytes(output);
     co_await stream_.write_bytes(response_.body);
   }
 
-  asio::awaitable<void> stream_response(ByteView header) {
+  asio::awaitable<void> stream_response(ByteView header, bool is_keep_alive) {
     try {
       co_await stream_.write_bytes(header);
       co_await write_chunks();
+      // An HTTP/1.0 client reads the body until the end of the stream.
+      if (!is_keep_alive) stream_.close_output();
     } catch (const std::exception&) {
       stream_.close();
     }

@@ -57,8 +57,10 @@ asio::awaitable<void> HttpStream::write_bytes(ByteView bytes) {
   }
 }
 
+void HttpStream::close_output() { socket_.shutdown(TcpSocket::shutdown_send); }
+
 asio::awaitable<void> HttpStream::shut_down() {
-  socket_.shutdown(TcpSocket::shutdown_send);
+  close_output();
   const Clock::time_point deadline = Clock::now() + kLingerTimeout;
   for (Bytes input; Clock::now() < deadline; input.clear()) co_await append_input(input, kDiscardSize, deadline);
 }

@@ -30,6 +30,9 @@ class HttpStream {
 
   asio::awaitable<void> write_bytes(ByteView bytes);
 
+  // The client reads the end of the stream after the written bytes.
+  void close_output();
+
   // Ends the output, and discards input for a short time: closing a socket with unread input resets the connection,
   // which can discard the response before the client reads it.
   asio::awaitable<void> shut_down();
