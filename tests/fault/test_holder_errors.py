@@ -48,6 +48,8 @@ def test_job_waits_while_only_holder_gets_errors(tmp_path, file_faults, worker_c
             # A refusal would follow after 20 failure timeouts, which are 10 s.
             for _ in range(6):
                 assert_job_waits(worker, job_path, 20)
+        if worker_count == 2:
+            assert file_faults.get_marker("disconnected_mount").is_symlink()
         assert worker.wait_for_outcome(job_path)["details"]["row_count"] == 4800
 
 
