@@ -31,3 +31,17 @@ The rest are [ambiguous](inferred-checks-ambiguous-inputs.md), except two whose 
 
 **Cost.** More randomized rows need `--exclude`: those whose named identifier was given after a sort by contact, and those in which an always checked
 column has 0 or an unlisted placeholder in just the control. A pilot or a switch has the same rows, and a wrong answer is worse.
+
+## After these fixes
+
+**Found by** an independent tester of them.
+
+| Symptom | Cause | State |
+|---|---|---|
+| A weekend allocation along `created_at` like 202501060930 was certified | Numbers under a name of assignment were compared only in bins | Fixed: also by day (`-k times_of_assignment`) |
+| A `time` of durations such as `3 days 04:12:00` refused randomized rows | Its numbers passed for a date | Fixed: a count of days is no date (`-k is_a_duration`) |
+| `gender` that describes the treatment, or is `unknown` for all who did not apply, refuses randomized rows | Attributes are always checked | Open (`-k describes_the_treatment`). An allocation by that attribute has the same rows |
+| `loan_id` over a sorted file and an unsorted one refuses them, in 4 of 900 tables | The sorted treatment passes for a rollout | Open, as for a sort by contact |
+| A control period whose `date` is -1 is certified | It passes for a placeholder | Open (`-k placeholder_number`). Uncontacted controls have the same rows |
+
+The last three are regressions. They stay because the earlier code certified far more confounded tables.

@@ -629,6 +629,23 @@ def test_refuses_weekend_allocation_along_numeric_dates(evaluate_rows, time_form
     evaluate_rows(create_rows(uplift=0.2).assign(**column), file_argument=file_argument)
 
 
+def test_refuses_weekend_allocation_along_numeric_times_of_assignment(evaluate_rows):
+    times = create_times(400)
+    is_weekend = times.dt.dayofweek >= 5
+    column = {"created_at": times.dt.strftime("%Y%m%d%H%M").astype(int)}
+    rows = create_rows(0.3 + 0.5 * is_weekend, 0.2 + 0.3 * is_weekend).assign(**column)
+    assert 'depends on column "created_at"' in evaluate_rows(rows, exit_code=2)
+    evaluate_rows(create_rows(uplift=0.2).assign(**column))
+
+
+@pytest.mark.parametrize("format_duration", [str, pd.Timedelta.isoformat])
+def test_accepts_outcome_that_is_a_duration(evaluate_rows, format_duration):
+    rows, random = create_rows(), np.random.default_rng(3)
+    event_days, observed_days = random.exponential(np.where(rows.offer, 3, 6)), random.uniform(1, 6, ROW_COUNT)
+    durations = pd.to_timedelta((np.minimum(event_days, observed_days) * 1440).astype(int), "min")
+    evaluate_rows(rows.assign(accepted=(event_days < observed_days) * 1, time=list(map(format_duration, durations))))
+
+
 def list_drafted_check_columns(cluster, directory, rows):
     write_job(directory, {}, [pa.table(rows)])
     options = ["--label=accepted", "--treatment=offer", "--control=0", *cluster.arguments]
@@ -697,12 +714,31 @@ def test_refuses_control_period_before_short_experiment(evaluate_rows, name):
 
 
 @pytest.mark.parametrize(
-    "placeholder", [-1, 999, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="0 may be an earlier period"))]
+    "placeholder",
+    [
+        -1,
+        999,
+        pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="0 may be an earlier period")
+        ),
+    ],
 )
 @pytest.mark.parametrize("name", ["age", "quarter"])
 def test_accepts_attribute_that_only_treated_rows_have(evaluate_rows, name, placeholder):
     rows = create_rows(uplift=0.2)
     evaluate_rows(rows.assign(**{name: np.where(rows.offer, PERIOD_COLUMNS[name], placeholder)}))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an allocation by that attribute has the same rows")
+def test_accepts_attribute_that_describes_the_treatment(evaluate_rows):
+    rows = create_rows(uplift=0.1)
+    evaluate_rows(rows.assign(gender=np.where(rows.offer, "F", "M")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a placeholder of uncontacted rows is the same")
+def test_refuses_control_period_whose_date_is_a_placeholder_number(evaluate_rows):
+    is_late = ROW_INDICES >= ROW_COUNT // 2
+    evaluate_rows(create_rows(is_late * 1.0, 0.2 + 0.2 * is_late).assign(date=np.where(is_late, 1, -1)), exit_code=2)
 
 
 def test_accepts_control_pool_that_precedes_the_other_rows(evaluate_rows):
@@ -713,7 +749,9 @@ def test_accepts_control_pool_that_precedes_the_other_rows(evaluate_rows):
 @pytest.mark.parametrize("name", PERIOD_COLUMNS)
 def test_refuses_switch_from_control_to_treatment(evaluate_rows, request, name):
     if name in {"loan_id", "application_no", "contact_date", "nummer"}:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="sorted rows or delayed contacts are the same"))
+        request.applymarker(
+            pytest.mark.xfail(strict=True, raises=AssertionError, reason="sorted rows or delayed contacts are the same")
+        )
     check_allocation_change(evaluate_rows, name, 0.6, (0, 1))
 
 

@@ -31,9 +31,8 @@ std::optional<InferredColumn> infer_timestamp_conversion(const ColumnStatistics&
   std::optional<DateOrder> date_order;
   if ((is_named || precedes_treatment) && column.may_have_timestamps()) {
     date_order = infer_date_order(column.text_examples);
-  } else if (precedes_treatment && !is_named && !column.is_independent_of_treatment() &&
-             column.may_have_numeric_timestamps()) {
-    date_order = DateOrder::kYearFirst;  // The excluded columns are compared bin by bin anyway.
+  } else if (precedes_treatment && !is_named && column.may_have_numeric_timestamps()) {
+    date_order = DateOrder::kYearFirst;  // A named column is compared bin by bin anyway.
   }
   if (!date_order) return std::nullopt;
   return InferredColumn{.may_record_treatment = !is_assignment_date && !column.is_independent_of_treatment(),

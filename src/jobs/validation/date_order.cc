@@ -8,6 +8,7 @@
 
 #include "input/date_text.h"
 #include "input/digit_runs.h"
+#include "model/text.h"
 
 namespace exactsplit {
 namespace {
@@ -45,6 +46,13 @@ bool begins_with_time(std::string_view text) {
          std::string_view(digits.end(), text.end()).starts_with(':');
 }
 
+// Returns whether the first digits of `text` count days, as in "3 days 04:12:00", "3d 4h 12m 0s" and "P3DT4H12M0S".
+bool begins_with_day_count(std::string_view text) {
+  const std::string_view suffix(find_digit_run(text, 0).end(), text.end());
+  const std::string unit = convert_to_lower_case(trim_text(suffix.substr(0, suffix.find_first_of("0123456789,"))));
+  return unit == "d" || unit == "dt" || unit == "day" || unit == "days";
+}
+
 }  // namespace
 
 bool resembles_timestamp(std::string_view text) {
@@ -52,7 +60,7 @@ bool resembles_timestamp(std::string_view text) {
   const auto get_run = [text](int index) { return find_digit_run(text, index); };
   const bool has_enough_digits = get_run(0).size() >= 4 || get_run(1).size() == 4 || get_run(2).size() == 4 ||
                                  get_run(3).data() != get_run(2).data();
-  return has_enough_digits && !begins_with_time(text) &&
+  return has_enough_digits && !begins_with_time(text) && !begins_with_day_count(text) &&
          std::ranges::any_of(kDateOrders, [text](DateOrder order) { return parse_date_hour(text, order).has_value(); });
 }
 
