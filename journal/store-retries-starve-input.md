@@ -18,12 +18,12 @@ Single runs of the whole job, at a load average of 50 to 120. The first column i
 
 | Workers, requests a second | Before | After | 0.4.1 |
 |---|---|---|---|
-| 8, 12 | No plan in 626 s | 101 s, 4,022 rejected | 89 s, 5,482 rejected |
+| 8, 12 | No plan in 626 s | 103 s, 4,159 rejected | 89 s, 5,482 rejected |
 | 12, 30 | 250 s | 25 s | |
 | 4, 20 | 173 s | 26 s | 30 s |
 
-In `test_throttled_job_repeats_no_read_and_keeps_its_store`, the longest store request took 0.76 s both before (8 runs) and after (12 runs), and
-the store got half as many. A budget of 30, with one token for each success of input, gave 1.08 s.
+In `test_throttled_job_repeats_no_read_and_keeps_its_store`, the longest store request took 0.76 s before (8 runs) and 0.70 s after (61 runs), and
+the store got half as many. It took up to 1.71 s when a request that found the budget empty slept through its backoff, so it now waits for a token.
 
 **Tests.** `test_store_retries_do_not_starve_input_under_shared_limit`, `LengthensBackoffWhileNoStoreRequestSucceeds`.
 

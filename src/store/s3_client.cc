@@ -231,15 +231,18 @@ class S3Client::Implementation {
         deadline = std::max(deadline, pacer.get_last_success_time() + options_.timeout);
       } else if (is_throttling(error)) {
         throttling_monitor_.record_throttling(std::chrono::steady_clock::now());
-        const std::chrono::milliseconds min_backoff = kInitialBackoff * get_backoff_factor();
-        backoff = options_.retry_budget->try_acquire_token() ? std::min(backoff, kFastRetryBackoff)
-                                                             : std::max(backoff, min_backoff);
+        backoff = std::max(backoff, kInitialBackoff * static_cast<int64_t>(get_backoff_factor()));
       }
       const bool has_moved = &get_sdk_client(bucket, find_bucket_region(error)) != &client;
       const bool may_retry = has_moved || (is_denial(error) ? ++denial_count < max_denial_count : is_transient(error));
       if (!may_retry || std::chrono::steady_clock::now() + backoff > deadline) return outcome;
       std::random_device random_device;
-      std::this_thread::sleep_for(backoff * std::uniform_real_distribution(0.5, 1.0)(random_device));
+      const double jitter = std::uniform_real_distribution(0.5, 1.0)(random_device);
+      if (options_.is_paced || !is_throttling(error)) {
+        std::this_thread::sleep_for(backoff * jitter);
+      } else if (wait_for_retry_token(backoff, jitter)) {
+        backoff = kInitialBackoff;
+      }
       pacer.wait_to_send();
     }
   }
@@ -373,6 +376,15 @@ class S3Client::Implementation {
   }
 
  private:
+  // Returns true as soon as the retry budget allows a retry, or false after `backoff` times `jitter`.
+  bool wait_for_retry_token(std::chrono::milliseconds backoff, double jitter) {
+    for (; backoff.count() > 0; backoff -= kFastRetryBackoff) {
+      std::this_thread::sleep_for(std::min(backoff, kFastRetryBackoff) * jitter);
+      if (options_.retry_budget->try_acquire_token()) return true;
+    }
+    return false;
+  }
+
   bool is_denial_confirmed(const std::string& probe_name) {
     const std::lock_guard lock(mutex_);
     return confirmed_denials_.contains(probe_name);

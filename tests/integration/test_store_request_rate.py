@@ -49,16 +49,18 @@ def test_store_retries_do_not_starve_input_under_shared_limit(deployment, proxy)
 
 def test_backlog_on_slow_store_resumes_within_recovery_bound(deployment, proxy):
     job = deployment.generate_job(row_count=2000, feature_count=2)
-    worker = deployment.start_worker()
-    is_killed = threading.Event()
-    proxy.delay_request = lambda path: path.endswith("/pin") and is_killed.wait()  # No job gets a plan.
+    has_backlog = threading.Event()
+    # No job gets a plan, or is adopted. Each holds one of its worker's connections, so a worker accepts only 25.
+    proxy.delay_request = lambda path: (path.endswith("/pin") or "plans" in path) and has_backlog.wait()
     try:
-        with ThreadPoolExecutor(4) as pool:
-            list(pool.map(lambda _: worker.submit_job(job), range(250)))
-        worker.process.kill()
-        worker.process.wait()
+        for _ in range(10):
+            worker = deployment.start_worker()
+            with ThreadPoolExecutor(4) as pool:
+                list(pool.map(worker.submit_job, [job] * 25))
+            worker.process.kill()
+            worker.process.wait()
     finally:
-        is_killed.set()
+        has_backlog.set()
     proxy.delay_request = lambda _: time.sleep(0.08)
 
     def has_plan():
