@@ -50,3 +50,7 @@ A list of paths cannot carry the type. For 381 random pairs of floats or decimal
 
 **Cost.** Plain directories of true decimals under such a name keep their final zeros as categories. A policy that an earlier release trained on such directories
 has the category `1.1`, and must be trained again.
+
+An independent tester of that fix found both cases misrouted without an error (`version_directories_misrouted_silently`). If all directories of the column may be
+numbers, the spelling check now treats them as stored numbers, and refuses `1.10` beside the category `1.1`, and the reverse. True versions then need `--distinct-spellings`.
+The first test now expects that refusal, and `test_refuses_directory_of_float_that_may_be_another_version` is new. Exported SQL sees only a string, and cannot tell.

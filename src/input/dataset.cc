@@ -386,7 +386,8 @@ std::vector<ColumnDescription> Dataset::describe_file(uint64_t row) const {
 
 StoredType Dataset::find_stored_type(const std::string& column_name, uint64_t row) const {
   const size_t file_index = implementation_->split_rows({row, row + 1}).front().file_index;
-  StoredType stored{.end_row = implementation_->first_rows_[file_index + 1]};
+  StoredType stored{.has_numeric_directories = implementation_->partition_values_.may_have_numbers(column_name),
+                    .end_row = implementation_->first_rows_[file_index + 1]};
   if (implementation_->inventory_->files[file_index].csv) return stored;
   for (const ColumnDescription& column : describe_file(row)) {
     if (column.name == column_name && column.type != ValueType::kNumericText) stored.type = column.type;

@@ -31,8 +31,9 @@ struct RowLocation {
 
 // How one file stores a column.
 struct StoredType {
-  std::optional<ValueType> type;  // Absent if the cells are CSV or a directory's name.
-  uint64_t end_row = 0;           // Of the file, among the dataset's rows.
+  std::optional<ValueType> type;         // Absent if the cells are CSV or a directory's name.
+  bool has_numeric_directories = false;  // PartitionValues::may_have_numbers.
+  uint64_t end_row = 0;                  // Of the file, among the dataset's rows.
 };
 
 // Reads whose bytes may be fetched early. The bytes are released when the read ends or this object is destroyed, which

@@ -121,7 +121,8 @@ PartitionValues::PartitionValues(const Inventory& inventory, std::span<const std
   }
   for (auto& [name, types] : types_by_name_) {
     // The versions 1.10 and 1.11 are not decimals.
-    if (reader_version_ >= 4 && !types.is_float && is_version_column(name)) types.decimal_scale.reset();
+    types.is_version = reader_version_ >= 4 && types.decimal_scale && !types.is_float && is_version_column(name);
+    if (types.is_version) types.decimal_scale.reset();
   }
   for (const std::string& name : text_names) types_by_name_[name] = {.is_boolean = false, .is_float = false};
   for (const auto& [name, text] : values) {
@@ -140,6 +141,12 @@ std::vector<std::string> PartitionValues::list_mixed_columns() const {
   }
   std::ranges::sort(names);
   return names;
+}
+
+bool PartitionValues::may_have_numbers(const std::string& column_name) const {
+  const auto entry = types_by_name_.find(column_name);
+  return entry != types_by_name_.end() &&
+         (entry->second.is_float || entry->second.decimal_scale || entry->second.is_version);
 }
 
 std::optional<std::string> PartitionValues::find_text(const std::string& uri, const std::string& column_name) const {

@@ -36,6 +36,9 @@ class PartitionValues {
     return type_dependent_texts_;
   }
 
+  // Returns whether a writer of floats or decimals could have named all directories of the column.
+  [[nodiscard]] bool may_have_numbers(const std::string& column_name) const;
+
   // Returns nullopt unless a directory of the inventory's file `uri` supplies the column. Throws kRefused if two do.
   [[nodiscard]] std::optional<std::string> find_text(const std::string& uri, const std::string& column_name) const;
 
@@ -52,6 +55,7 @@ class PartitionValues {
     bool is_float = true;
     std::optional<size_t> decimal_scale;
     bool is_integer = true;
+    bool is_version = false;       // Whether decimal_scale was reset because of the column's name.
     bool has_typed_value = false;  // Whether any value is a boolean or a number.
   };
 

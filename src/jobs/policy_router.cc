@@ -118,7 +118,7 @@ class SpellingCheck {
 
  private:
   // Throws kRefused if a row of `partition` has the text batch_.texts[code]. With `accepts_text`, only if its file
-  // stores the column as floats or decimals.
+  // stores the column as floats or decimals, or its directory may be such a number.
   void refuse_rows(const NodePartition& partition, uint32_t code, std::string_view conflict,
                    bool accepts_text = false) const {
     const std::span<const uint32_t> offsets = partition.get_pending_rows(first_offset_ + batch_.codes.size());
@@ -128,6 +128,7 @@ class SpellingCheck {
       if (!accepts_text) return true;
       if (rows_.begin + row >= stored.end_row)
         stored = dataset_.find_stored_type(partition.node->split->feature, rows_.begin + row);
+      if (!stored.type) return stored.has_numeric_directories;
       return stored.type == ValueType::kFloat || stored.type == ValueType::kDecimal;
     });
     if (offset == offsets.end()) return;

@@ -247,7 +247,22 @@ def test_version_directories_of_one_scale_keep_their_final_zeros(saved_policy, p
     pq.write_to_dataset(
         pa.table({"app_version": batch_cells, "id": range(3)}), saved_policy.batch_path, ["app_version"]
     )
-    assert saved_policy.apply_policy("--allow-drift") == [2 if cell == positive_cell else 3 for cell in batch_cells]
+    options = ["--allow-drift"]
+    if positive_cell == "1.1":  # The directory may also be the decimal 1.10, whose category is "1.1".
+        assert 'the policy spells its category "1.1"' in saved_policy.apply_policy(*options, exit_code=2)
+        options.append("--distinct-spellings")
+    assert saved_policy.apply_policy(*options) == [2 if cell == positive_cell else 3 for cell in batch_cells]
+
+
+def test_refuses_directory_of_float_that_may_be_another_version(saved_policy):
+    cells = ["1.10", "1.9"] * 20
+    table = pa.table({"app_version": cells, "y": [int(cell == "1.10") for cell in cells]})
+    job = {"label": {"column": "y"}, "features": ["app_version"], "categorical": ["app_version"]}
+    job_path = write_job(saved_policy.directory, job | {"tree": {"min_leaf_rows": 1}}, [table])
+    saved_policy.policy_path, _ = save_policy(saved_policy.cluster, job_path)
+    saved_policy.batch_path = saved_policy.directory / "batch"
+    pq.write_to_dataset(pa.table({"app_version": [1.1, 1.9], "id": [0, 1]}), saved_policy.batch_path, ["app_version"])
+    assert 'the policy spells its category "1.10"' in saved_policy.apply_policy("--allow-drift", exit_code=2)
 
 
 def test_refuses_spellings_in_joined_levels_of_sql(saved_policy):
