@@ -7,8 +7,9 @@
 **Cause.** A temporary worker cancelled its job only if it noticed its parent's exit before a signal.
 
 **Fix.** After a signal from another process than its parent, it waits up to 1 s for the parent's exit, and then cancels. If the parent remains, that replaces the worker, as before.
+It ignores SIGHUP, which a tester of this fix found to have the same effect (`sighup_leaves_temporary_job_running`).
 
-**Test.** `test_sigterm_to_client_and_workers_cancels_job`.
+**Test.** `test_signal_to_client_and_workers_cancels_job`.
 
 **Cost.** Such a worker exits up to 1 s later.
 

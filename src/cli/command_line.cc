@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <map>
 #include <ranges>
+#include <span>
 
 #include "common/error.h"
 #include "common/release.h"
@@ -59,6 +60,20 @@ Units create_size_units() {
     for (const char* suffix : {"", "b", "ib"}) units[prefix + suffix] = factor;
   }
   return units;
+}
+
+// Returns the arguments in the reverse order that CLI11 expects. It would take the argument after "--name=" for the
+// value.
+std::vector<std::string> split_empty_values(std::span<const char* const> arguments) {
+  std::vector<std::string> reversed_arguments;
+  for (std::string_view argument : arguments | std::views::reverse) {
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      reversed_arguments.emplace_back();
+      argument.remove_suffix(1);
+    }
+    reversed_arguments.emplace_back(argument);
+  }
+  return reversed_arguments;
 }
 
 // Otherwise the next file or socket would get the number of a closed descriptor, and receive its output.
@@ -163,7 +178,7 @@ int run_command_line(int argument_count, const char* const* arguments, void (*ad
         "Example:\n  exactsplit generate --rows 1000000 --features 50 --output loans\n"
         "  exactsplit run loans/job.json --output policy.json");
     add_commands(CommandLine(app));
-    app.parse(argument_count, arguments);
+    app.parse(split_empty_values({arguments + 1, arguments + argument_count}));
     return 0;
   } catch (const CLI::ParseError& error) {
     // A misspelled command or option would otherwise be reported as a missing one.

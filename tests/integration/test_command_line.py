@@ -158,20 +158,26 @@ def test_killed_client_leaves_no_worker_or_unfinished_job(long_job_path, tmp_pat
     assert [job["state"] for job in read_json("list", "--store", store)["jobs"]] == ["cancelled"]
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP])
 @pytest.mark.parametrize("is_client_first", [True, False])
-def test_sigterm_to_client_and_workers_cancels_job(long_job_path, tmp_path, is_client_first):
+def test_signal_to_client_and_workers_cancels_job(long_job_path, tmp_path, is_client_first, signal_number):
+    # Under nohup, the client would inherit an ignored SIGHUP.
+    if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
+        signal.signal(signal.SIGHUP, lambda *arguments: None)
     store = tmp_path / "store"
     with start_run(long_job_path, store, "--store", store, "--workers", 2, "--threads", 1) as client:
         worker_pids = list_child_pids(client)
         for pid in [client.pid, *worker_pids] if is_client_first else [*worker_pids, client.pid]:
-            os.kill(pid, signal.SIGTERM)
+            os.kill(pid, signal_number)
         wait_until(lambda: worker_pids.isdisjoint(list_running_processes()))
     assert [job["state"] for job in read_json("list", "--store", store)["jobs"]] == ["cancelled"]
 
 
 @pytest.mark.parametrize(("command", "option"), [("submit", "--cluster"), ("run", "--cluster"), ("run", "--store")])
 def test_refuses_empty_cluster_or_store(job_path, command, option):
-    assert f"{option}: the value is empty" in run_command(command, job_path, option, "", exit_code=2).stderr
+    for arguments in [option, ""], [f"{option}=", "--timeout=5s"]:
+        process = run_command(command, job_path, *arguments, exit_code=2, cwd=job_path.parent)
+        assert f"{option}: the value is empty" in process.stderr
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])

@@ -208,9 +208,14 @@ def test_bundle_ignores_job_of_verify_if_training_job_names_inventory_and_reader
     export_arguments = ["export", policy_path, "--bundle", "--output", bundle_path, "--cluster", worker.address]
     deployment.read_output(*export_arguments)
     bundle = bundle_path.read_bytes()
-    deployment.read_output("verify", bundle_path, "--cluster", worker.address)
+    (data_path,) = map(Path, job["input"]["paths"])
+    archive_path = shutil.copytree(data_path, tmp_path / "archive")
+    deployment.read_output("verify", bundle_path, "--input", archive_path, "--cluster", worker.address)
     deployment.read_output(*export_arguments)
     assert bundle_path.read_bytes() == bundle
+    shutil.rmtree(data_path)
+    deployment.read_output(*export_arguments)
+    deployment.read_output("verify", bundle_path, "--cluster", worker.address)
 
 
 @pytest.mark.parametrize("has_new_replica", [False, True])

@@ -116,9 +116,11 @@ Json get_job_of_policy(ClusterClient& client, const Policy& policy) {
     ranks.emplace_back(is_rerun_input(input), std::ranges::any_of(paths, is_deleted_path));
     if (ranks.back() == std::pair(false, false)) break;
   }
-  const auto best_rank = std::ranges::min_element(ranks);
-  // If all jobs resemble those of `verify`, only the oldest can be the original.
-  return best_rank->first ? statuses.back() : statuses[best_rank - ranks.begin()];
+  const std::pair<bool, bool> best_rank = std::ranges::min(ranks);
+  // If all jobs resemble those of `verify`, an original precedes its reruns.
+  const auto rank = best_rank.first ? std::prev(std::find(ranks.rbegin(), ranks.rend(), best_rank).base())
+                                    : std::ranges::find(ranks, best_rank);
+  return statuses[rank - ranks.begin()];
 }
 
 bool shares_training_file(ClusterClient& client, const Json& status, const Policy& policy) {

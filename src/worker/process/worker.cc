@@ -190,6 +190,7 @@ void run_worker(const WorkerOptions& options, const std::function<void(const Wor
   if (options.parent_pid != 0) sigaddset(&signals, kCancelSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  if (options.parent_pid != 0) std::ignore = std::signal(SIGHUP, SIG_IGN);  // It must outlive its parent to cancel.
 
   const std::unique_ptr<Worker> worker =
       call_unless_signalled([&] { return std::make_unique<Worker>(options); }, signals, kStartCheckInterval);
