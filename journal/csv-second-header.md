@@ -35,7 +35,10 @@ An independent tester of the connectors found the row `IH,treatment,converted` r
 column's first 32 values (`value_names_row_refused`). If each name in a record is a sampled value of its column, its other fields may now be any text in columns
 whose samples are full. So a header that renames only such columns counts as one row, which it equals. Test: `-k names_of_their_columns`.
 
-That tester also found the repeated header `loan_id,0,1` decided as a row, because it has only one name that is no number (`repeated_numeric_header_is_row`).
+A tester of that fix found such rows still refused if a state is missing or rare among under 32, or if no other row of the first 4 MiB has one of the names
+(`value_names_row_still_refused`). That is open (`-k only_beside_the_treatment`): they equal a header with a renamed column, and the index does not know the job's values.
+
+The tester of the connectors also found the repeated header `loan_id,0,1` decided as a row, because it has only one name that is no number (`repeated_numeric_header_is_row`).
 Such a record is now refused if it equals the header, unless other rows have that name as a value. A header of only numbers equals a row. Test: `-k numeric_names`.
 
 **Limit.** A header that shares at most half of its names with the first equals a row of text.

@@ -161,6 +161,16 @@ def test_treatment_and_label_may_be_the_names_of_their_columns(cluster, tmp_path
         assert "is a second header" in cluster.read_refusal(job_path)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a row equals a header with a renamed column")
+def test_row_whose_label_names_its_column_only_beside_the_treatment(cluster, tmp_path):
+    cells = [("control", "no"), ("treatment", "no"), ("treatment", "accepted")]
+    rows = [[f"S{index}", *pair] for index in range(50) for pair in cells]
+    job_path = write_label_job(tmp_path, format_unquoted([["state", "treatment", "accepted"], *rows], ","))
+    label = {"column": "accepted", "negative": "no", "positive": "accepted"}
+    job_path.write_text(json.dumps(json.loads(job_path.read_text()) | {"label": label}))
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 150
+
+
 def format_cumulative_table():
     names = ["email", "sms", "phone", "post"]
     choices = itertools.product(range(len(names) + 1), ["yes", "no"])
