@@ -62,10 +62,12 @@ std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Err
   if (!state.is_member() && !participant_.is_leaving() && participant_.get_proposer().is_idle()) return std::nullopt;
   const double step_fraction =
       static_cast<double>(finished_tile_count_) / static_cast<double>(std::max<size_t>(1, layout_.tiles.size()));
+  // While a step is being prepared, the counts are those of the previous one. Clients compare them within a step_index.
+  const uint64_t step_index = layout_.phase.empty() ? state.history.get_step_index() : step_index_;
   JobProgress progress{.state = "running",
                        .phase = report_.get_phase(),
                        .fraction = std::lerp(layout_.progress_begin, layout_.progress_end, step_fraction),
-                       .step_index = state.history.get_step_index(),
+                       .step_index = step_index,
                        .finished_tile_count = finished_tile_count_,
                        .tile_count = layout_.tiles.size(),
                        .activity_count = participant_.get_activity_count() - initial_activity_count_,
