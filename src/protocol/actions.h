@@ -80,6 +80,7 @@ struct StoreSnapshot {
   RangeSet crashing_rows;
   std::set<Incarnation> suspected_readers;
   Incarnation acceptor = 0;
+  int64_t busy_queue_time_ms = 0;  // Replaces job.queue_time_ms if the snapshot is reused after a poll of busy workers.
   // With one of these two, only latest_plan, leased_workers and acceptor are complete.
   bool is_busy = false;                               // Other work holds the memory for the job's file list.
   std::optional<wire::MemoryRefusal> memory_refusal;  // This worker can never hold that list, or the checkpoints.

@@ -45,7 +45,8 @@ void Participant::adopt_job() {
 }
 
 void Participant::finish_job() {
-  if (std::exchange(status_, Status::kFinished) == Status::kFinished || !links_) return;
+  if (std::exchange(status_, Status::kFinished) == Status::kFinished) return;
+  if (!links_) return proposer_->leave_admission_queues();
   wire::Message message;
   message.mutable_job_finished();
   std::vector<Slot> neighbors = links_->get_decision_links().children;
@@ -279,6 +280,7 @@ void Participant::handle_admission(const std::optional<Admission>& admission) {
   *reply.mutable_speed() = state_.options.get_speed();
   reply.set_denied_state_bytes(state_.denied_state_bytes);
   reply.set_requests_suspension(state_.options.requests_suspension());
+  reply.set_predecessor_count(state_.options.count_predecessors());
   poll_responder_.send_replies(admission, std::move(reply));
 }
 

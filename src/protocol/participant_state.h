@@ -27,6 +27,10 @@ struct ParticipantOptions {
   std::function<bool()> is_store_available = [] { return true; };
   // Returns whether the job should yield its memory before the stall timeout, if no worker can process some rows.
   std::function<bool()> requests_suspension = [] { return false; };
+  // Returns how many jobs precede this one in the worker's admission queue, or a positive lower bound of that.
+  std::function<uint32_t()> count_predecessors = [] { return 0U; };
+  // Returns the leased workers of a recent listing, without blocking. Is called only after a snapshot has been loaded.
+  std::function<std::vector<WorkerIdentity>()> list_cached_workers = [] { return std::vector<WorkerIdentity>(); };
 };
 
 // The first and the last of consecutive attempts at a plan that have found no reader for some rows.

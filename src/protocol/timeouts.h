@@ -58,6 +58,13 @@ struct Timeouts {
   [[nodiscard]] Seconds get_suspect_reply_timeout() const { return failure / 12; }
   // A worker waits this long for room before it answers a queued job's poll.
   [[nodiscard]] Seconds get_busy_reply_delay() const { return failure / 3; }
+  // A queued job polls with a snapshot of up to this age, so a queue's store requests grow only logarithmically.
+  [[nodiscard]] Seconds get_max_snapshot_age(uint32_t predecessor_count) const {
+    return 4 * failure * predecessor_count;
+  }
+  // A job keeps its admissions for this long while it reloads such a snapshot. An earlier job's poll waits longer for
+  // that memory, so jobs whose loads are slow cannot starve each other.
+  [[nodiscard]] Seconds get_snapshot_reload_timeout() const { return get_busy_reply_delay() / 2; }
   // A polled worker keeps its admission for this long without a plan.
   [[nodiscard]] Seconds get_admission_timeout(size_t target_count) const {
     return get_poll_timeout(target_count) + 2 * failure;

@@ -259,6 +259,49 @@ TEST(WithdrawalTest, FailsJobOnSecondFaultyWorkerAfterWaitingForIt) {
   EXPECT_EQ(cluster.store.plans.size(), 3);
 }
 
+// Queues the job behind 100 others on every worker, or frees the workers' memory.
+void set_workers_busy(SimulatedCluster& cluster, bool is_busy) {
+  for (const auto& worker : cluster.workers) {
+    if (!worker) continue;
+    worker->is_busy = is_busy;
+    worker->predecessor_count = is_busy ? 100 : 0;
+  }
+}
+
+TEST(QueuedJobTest, StartsPromptlyOnCurrentWorkers) {
+  for (const size_t machine_count : {2, 5, 70}) {
+    SimulatedCluster cluster(create_options(machine_count));
+    set_workers_busy(cluster, true);
+    ASSERT_FALSE(cluster.run_until_outcome(20));
+    cluster.crash_machine(machine_count - 1, /*is_silent=*/false);
+    cluster.start_machine(machine_count - 1);
+    set_workers_busy(cluster, true);
+    ASSERT_FALSE(cluster.run_until_outcome(20));
+    set_workers_busy(cluster, false);
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.store.plans.empty(); }, kTimeouts.failure));
+    EXPECT_EQ(list_members(cluster).size(), machine_count);
+    EXPECT_TRUE(cluster.run_until_outcome(kRecoveryTimeout)) << "machine_count=" << machine_count;
+  }
+}
+
+TEST(QueuedJobTest, StoresNoPlanAfterCancellation) {
+  SimulatedCluster cluster(create_options(3));
+  set_workers_busy(cluster, true);
+  ASSERT_FALSE(cluster.run_until_outcome(20));
+  cluster.store.has_outcome = true;
+  set_workers_busy(cluster, false);
+  EXPECT_FALSE(cluster.run_until([&] { return !cluster.store.plans.empty(); }, kRecoveryTimeout));
+}
+
+TEST(QueuedJobTest, StartsAfterStoreStall) {
+  SimulatedCluster cluster(create_options(3));
+  set_workers_busy(cluster, true);
+  ASSERT_FALSE(cluster.run_until_outcome(20));
+  cluster.store.stall_end_time = cluster.now + 30;
+  set_workers_busy(cluster, false);
+  EXPECT_TRUE(cluster.run_until_outcome(30 + kRecoveryTimeout));
+}
+
 TEST(BlockedReadTest, AllMembersNameStalledHolderOfOnlyCopy) {
   SimulationOptions options = create_options(4);
   options.replica_count = 1;

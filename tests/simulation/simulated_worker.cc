@@ -175,7 +175,9 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                                  statistics.set_is_filling_cache(is_filling_cache);
                                  return statistics;
                                },
-                           .get_speed = [this] { return speed_meter_.get_speed(cluster_.now); }});
+                           .get_speed = [this] { return speed_meter_.get_speed(cluster_.now); },
+                           .count_predecessors = [this] { return predecessor_count; },
+                           .list_cached_workers = [this] { return cluster_.list_leased_workers(); }});
     queued_tasks_.clear();
     if (running_task_) running_task_ = ComputeTask{.part_count = 0};
     retained_tiles_.clear();

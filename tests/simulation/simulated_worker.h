@@ -32,6 +32,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   bool has_store = true;  // Otherwise its store requests hang, and it renews no lease.
   bool has_files = true;
   bool is_busy = false;              // Other jobs use its memory, so it declines polls.
+  uint32_t predecessor_count = 0;    // Of the job in its admission queue.
   bool has_internal_errors = false;  // It fails to prepare any step.
   double slowdown = 1;
   double cpu_share = 1;         // The part of its core that the process gets, which explains as much of `slowdown`.

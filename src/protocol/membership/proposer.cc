@@ -93,18 +93,55 @@ void Proposer::start_takeover(uint64_t epoch) {
 }
 
 void Proposer::advance_time() {
+  if (admission_release_time_ && state_.now >= *admission_release_time_) release_kept_admissions();
   if (state_.needs_restart && phase_ != Phase::kStoring) {
     poll_.reset();
     phase_ = Phase::kStoring;
     state_.actions.emplace_back(StorePlan{build_restart_plan(*state_.plan, state_.options.identity)});
   } else if (phase_ == Phase::kScheduled && state_.now >= start_time_) {
-    phase_ = Phase::kLoadingSnapshot;
-    state_.actions.emplace_back(LoadStoreSnapshot{.needs_checkpoints = !state_.is_member()});
+    if (state_.now - snapshot_time_ < std::exchange(max_snapshot_age_, 0)) return reuse_snapshot();
+    load_snapshot();
   } else if (phase_ == Phase::kPolling && poll_->advance_time(state_.now)) {
     finish_poll();
-    if (!is_memory_survey_) poll_->send_cancellations(/*is_plan_proposed=*/phase_ == Phase::kStoring);
+    if (!is_memory_survey_ && !admission_release_time_)
+      poll_->send_cancellations(/*is_plan_proposed=*/phase_ == Phase::kStoring);
+    queued_poll_.reset();
+    if (blocker_.kind == PlanBlocker::Kind::kWorkersBusy) queued_poll_.emplace(std::move(*poll_));
     poll_.reset();
   }
+}
+
+void Proposer::load_snapshot() {
+  phase_ = Phase::kLoadingSnapshot;
+  state_.actions.emplace_back(LoadStoreSnapshot{.needs_checkpoints = !state_.is_member()});
+}
+
+void Proposer::reuse_snapshot() {
+  StoreSnapshot snapshot = snapshot_;
+  snapshot.job.set_queue_time_ms(snapshot.busy_queue_time_ms);
+  snapshot.leased_workers = state_.options.list_cached_workers();
+  revoke_terminations(snapshot.leased_workers);
+  is_snapshot_reused_ = true;
+  poll_workers(snapshot);
+}
+
+void Proposer::release_kept_admissions() {
+  if (std::exchange(admission_release_time_, std::nullopt))
+    queued_poll_->send_cancellations(/*is_plan_proposed=*/false);
+}
+
+void Proposer::leave_admission_queues() const {
+  if (queued_poll_) queued_poll_->send_job_finished(state_.options.identity.incarnation);
+}
+
+uint32_t Proposer::count_predecessors() const {
+  std::optional<uint32_t> min_count;
+  for (const auto& [incarnation, candidate] : poll_->get_replies()) {
+    if (candidate.reply.status() == wire::PollReply::DRAINING || state_.memory_survey.is_too_small(incarnation))
+      continue;
+    min_count = std::min(min_count.value_or(UINT32_MAX), candidate.reply.predecessor_count());
+  }
+  return min_count.value_or(0);
 }
 
 std::vector<WorkerIdentity> Proposer::list_leased_members(const StoreSnapshot& snapshot) const {
@@ -147,6 +184,12 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
 }
 
 void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
+  snapshot_time_ = state_.now;
+  is_snapshot_reused_ = false;
+  poll_workers(snapshot);
+}
+
+void Proposer::poll_workers(const StoreSnapshot& snapshot) {
   if (deletion_time_ && has_lost_lease(snapshot_, snapshot, workers_without_files_)) {
     deletion_time_ = state_.store_uptime;
     is_refusal_delayed_ |= state_.input_outage.has_value();
@@ -195,6 +238,15 @@ void Proposer::start_memory_survey() {
 
 void Proposer::start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnation> optional_targets,
                           bool is_memory_survey) {
+  if (admission_release_time_) {
+    // This poll takes over the admissions, unless it omits a worker that may hold one.
+    const auto has_replied = std::bind_front(&WorkerPoll::has_replied, &*queued_poll_);
+    const size_t repeated_count = std::ranges::count_if(targets, has_replied);
+    if (is_memory_survey || repeated_count < queued_poll_->get_replies().size() ||
+        !queued_poll_->get_pending_targets().empty())
+      release_kept_admissions();
+    admission_release_time_.reset();
+  }
   is_memory_survey_ = is_memory_survey;
   wire::Poll request;
   request.set_is_memory_survey(is_memory_survey);
@@ -384,7 +436,15 @@ void Proposer::finish_poll() {
     });
   }
   // A job waits for its busy workers, because it would keep a smaller plan long after they are free.
-  if (has_busy_worker && !state_.is_member()) return fail_attempt({PlanBlocker::Kind::kWorkersBusy});
+  if (has_busy_worker && !state_.is_member()) {
+    max_snapshot_age_ = state_.get_timeouts().get_max_snapshot_age(count_predecessors());
+    return fail_attempt({PlanBlocker::Kind::kWorkersBusy});
+  }
+  // The job may have an outcome or a newer plan by now.
+  if (is_snapshot_reused_) {
+    admission_release_time_ = state_.now + state_.get_timeouts().get_snapshot_reload_timeout();
+    return load_snapshot();
+  }
   if (!check_majority()) return fail_attempt({PlanBlocker::Kind::kNoMajority});
   if (denied_state_bytes != 0 && state_.is_member()) {
     phase_ = Phase::kStoring;

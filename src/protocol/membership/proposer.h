@@ -31,6 +31,7 @@ enum class ProposalPurpose {
 };
 
 // Tries to write the plan that follows the latest known one: read the store, poll the workers, put the plan.
+// A job that is queued behind others polls with its previous snapshot, and reads the store again once it is admitted.
 // Any number of workers may propose at once, because the store keeps one plan for each epoch. Not thread-safe.
 class Proposer {
  public:
@@ -45,6 +46,8 @@ class Proposer {
   // Forgets a scheduled attempt that waits for other proposers.
   void cancel_delayed_proposal();
   void advance_time();
+  // Tells the workers at which the job is queued that it has ended. They tell its other proposers.
+  void leave_admission_queues() const;
 
   // Lists the workers now and then, if the job could use more, and proposes a plan when JoinPolicy wants them. The root
   // calls it at each tick.
@@ -89,6 +92,14 @@ class Proposer {
     return has_blocked_member_ || blocker_.kind == PlanBlocker::Kind::kRowsUnreachable ||
            blocker_.kind == PlanBlocker::Kind::kWorkersTooSmall;
   }
+  void load_snapshot();
+  void reuse_snapshot();
+  // Continues the attempt with `snapshot`.
+  void poll_workers(const StoreSnapshot& snapshot);
+  // Cancels the admissions of queued_poll_, if the job has kept them.
+  void release_kept_admissions();
+  // Returns the job's least predecessor_count among the polled workers that could run it.
+  [[nodiscard]] uint32_t count_predecessors() const;
   void start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnation> optional_targets,
                   bool is_memory_survey = false);
   // Asks the leased workers whose memory is unknown.
@@ -146,7 +157,12 @@ class Proposer {
   uint64_t takeover_epoch_ = 0;
   PlanBlocker blocker_;
   StoreSnapshot snapshot_;
+  Seconds snapshot_time_ = 0;     // When snapshot_ was loaded.
+  Seconds max_snapshot_age_ = 0;  // For the next attempt.
+  bool is_snapshot_reused_ = false;
   std::optional<WorkerPoll> poll_;
+  std::optional<WorkerPoll> queued_poll_;  // The last poll, if it has found busy workers or has reused a snapshot.
+  std::optional<Seconds> admission_release_time_;  // Is set while the job keeps the admissions of queued_poll_.
 };
 
 }  // namespace exactsplit

@@ -111,10 +111,11 @@ bool WorkerPoll::advance_time(Seconds now) {
   return false;
 }
 
-void WorkerPoll::send_to_group(const Group& group, wire::Message message, bool includes_responders) const {
+void WorkerPoll::send_to_group(const Group& group, wire::Message message, bool includes_responders,
+                               bool may_use_relay) const {
   const WorkerIdentity& relay = group.workers[group.relay_index];
-  const bool is_direct =
-      pending_.size() + (includes_responders ? replies_.size() : 0) <= options_.max_direct_count || !can_relay(relay);
+  const bool is_direct = pending_.size() + (includes_responders ? replies_.size() : 0) <= options_.max_direct_count ||
+                         !can_relay(relay) || !may_use_relay;
   for (const WorkerIdentity& worker : group.workers) {
     if (!pending_.contains(worker.incarnation) && !(includes_responders && replies_.contains(worker.incarnation))) {
       continue;
@@ -133,6 +134,15 @@ void WorkerPoll::send_cancellations(bool is_plan_proposed) const {
   message.mutable_poll_cancellation();
   // A paused worker reads the poll when it resumes.
   for (const Group& group : groups_) send_to_group(group, message, !is_plan_proposed);
+}
+
+void WorkerPoll::send_job_finished(Incarnation proposer) const {
+  wire::Message message;
+  message.mutable_job_finished();
+  for (const Group& group : groups_) {
+    send_to_group(group, message, /*includes_responders=*/true,
+                  /*may_use_relay=*/group.workers[group.relay_index].incarnation != proposer);
+  }
 }
 
 }  // namespace exactsplit

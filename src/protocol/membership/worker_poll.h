@@ -39,6 +39,8 @@ class WorkerPoll {
 
   // Tells workers that no plan with them follows: those that did not reply, and the others unless `is_plan_proposed`.
   void send_cancellations(bool is_plan_proposed) const;
+  // Tells all targets that the job has ended. The participant of `proposer` has ended too, so it relays nothing.
+  void send_job_finished(Incarnation proposer) const;
 
   [[nodiscard]] const std::map<Incarnation, PlanCandidate>& get_replies() const { return replies_; }
   [[nodiscard]] const std::map<Incarnation, WorkerIdentity>& get_pending_targets() const { return pending_; }
@@ -56,7 +58,8 @@ class WorkerPoll {
   // Selects the next worker that can relay, and returns whether there is one.
   bool replace_relay(Group& group) const;
   // Sends `message` to the group's unanswered targets, and with `includes_responders` to those that replied.
-  void send_to_group(const Group& group, wire::Message message, bool includes_responders) const;
+  void send_to_group(const Group& group, wire::Message message, bool includes_responders,
+                     bool may_use_relay = true) const;
 
   wire::Message request_;
   PollOptions options_;

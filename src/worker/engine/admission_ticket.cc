@@ -59,6 +59,14 @@ void AdmissionTicket::advance_time(Seconds elapsed) {
   set_queue_time(kNewJobQueueTime);
 }
 
+uint32_t AdmissionTicket::count_predecessors() const {
+  constexpr uint32_t kMaxCount = 256;  // Bounds the time of each poll.
+  const auto end = position_.queue_time_ms == kNewJobQueueTime ? queue_.end() : queue_.lower_bound(position_);
+  uint32_t count = 0;
+  for (auto entry = queue_.begin(); entry != end && count < kMaxCount; ++entry) ++count;
+  return count;
+}
+
 bool AdmissionTicket::has_predecessor(bool ignores_blocked_jobs) const {
   const auto first =
       ignores_blocked_jobs ? std::ranges::find(queue_, false, &QueuePosition::is_blocked_by_long_job) : queue_.begin();

@@ -59,6 +59,8 @@ class AdmissionTicket {
   }
   // Returns whether force_admission has been called.
   [[nodiscard]] bool is_member() const { return is_member_; }
+  // Returns the number of queued jobs before this one, up to 256.
+  [[nodiscard]] uint32_t count_predecessors() const;
 
  private:
   [[nodiscard]] bool is_queued() const { return position_.queue_time_ms > kNewJobQueueTime; }

@@ -10,6 +10,7 @@
 #include "worker/engine/resident_memory_monitor.h"
 #include "worker/engine/speed_recorder.h"
 #include "worker/engine/task_pool.h"
+#include "worker/engine/worker_list_cache.h"
 
 namespace exactsplit {
 
@@ -24,6 +25,7 @@ struct EngineResources {
   ObjectChunkCache object_chunk_cache{cache};
   SpeedRecorder speed_recorder;
   EventLoop event_loop;
+  WorkerListCache worker_list_cache{services.worker_directory, event_loop, options.failure_timeout};
   ActivityArchive activity_archive{memory_budget.get_thread_count()};
   TaskPool task_pool{memory_budget.get_thread_count()};
   JobClassifier job_classifier{task_pool, memory_budget, cache};

@@ -335,7 +335,15 @@ void JobEngine::stop_job(const JobRecord& record) {
   implementation_->stop_job(record.id);
   // The members tell each other.
   constexpr size_t kMaxNotifiedCount = 32;
-  const std::vector<WorkerIdentity> members = load_members(record);
+  std::vector<WorkerIdentity> members = load_members(record);
+  if (members.empty()) {
+    // The acceptor of a queued job reads its outcome only rarely.
+    const EngineResources& resources = implementation_->resources;
+    members = resources.services.worker_directory.list_workers(resources.options.failure_timeout);
+    std::erase_if(members, [&](const WorkerIdentity& worker) {
+      return worker.incarnation != record.acceptor || worker == resources.options.identity;
+    });
+  }
   for (size_t index = 0; index < members.size(); index += 1 + (members.size() - 1) / kMaxNotifiedCount) {
     implementation_->send_job_finished(members[index], record.id);
   }

@@ -79,7 +79,7 @@ class JobEngine {
   // `is_new` means that the store did not have the record before.
   void start_job(const std::string& job_id, uint64_t record_checksum, bool is_new);
 
-  // Stops the job on all members. Call it after storing an outcome, such as a cancellation.
+  // Stops the job on all members, or else on its acceptor. Call it after storing an outcome, such as a cancellation.
   void stop_job(const JobRecord& record);
 
   // Returns nothing unless this worker plans the job or is a member of its plan.

@@ -48,10 +48,9 @@ bool keeps_queue_position(const PlanPointer& plan) {
 // Other suspended jobs enter the queue at `adoption_time_ms`, and any job enters it again at `requeue_time_ms`, so that
 // jobs without input do not take turns ahead of others.
 int64_t get_queue_time(const Participant& participant, const PlanPointer& latest_plan, const JobRecord& record,
-                       int64_t adoption_time_ms, std::optional<int64_t> requeue_time_ms) {
+                       int64_t adoption_time_ms, std::optional<int64_t> requeue_time_ms, bool is_queued) {
   if (participant.get_state().is_member()) return kRunningJobQueueTime;
   if (keeps_queue_position(latest_plan) && !requeue_time_ms) return record.submission_time_ms;
-  const bool is_queued = participant.get_proposer().get_blocker().kind == PlanBlocker::Kind::kWorkersBusy;
   if (!is_queued) return kNewJobQueueTime;
   if (requeue_time_ms) return std::max(*requeue_time_ms, record.submission_time_ms);
   return participant.get_state().is_suspended() ? adoption_time_ms : record.submission_time_ms;
@@ -131,7 +130,9 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
            .is_store_available = [&resources] { return !resources.services.worker_directory.is_renewal_overdue(); },
            // Only an apply job has an output, and it has no shard state to lose.
            .requests_suspension =
-               [this, &admission_queue] { return !admission_queue.empty() && has_output_error(error_policy_); }}),
+               [this, &admission_queue] { return !admission_queue.empty() && has_output_error(error_policy_); },
+           .count_predecessors = [this] { return admission_.count_predecessors(); },
+           .list_cached_workers = [&resources] { return resources.worker_list_cache.list_workers(); }}),
       admission_(job_id, admission_queue, resources.memory_budget, loader_->get_cache(),
                  participant_.get_state().options.timeouts),
       error_policy_(job_id),
@@ -446,8 +447,13 @@ void JobHost::perform_action(const LoadStoreSnapshot& action) {
         if (snapshot.has_outcome) return &Participant::finish_job;
         return [this, snapshot = std::move(snapshot), record = loader.load_record()](Participant& participant) mutable {
           if (participant.get_proposer().get_blocker().was_admitted) requeue_time_ms_ = get_unix_time_ms();
+          const auto get_time_ms = [&](bool is_queued) {
+            return get_queue_time(participant, snapshot.latest_plan, *record, start_time_ms_, requeue_time_ms_,
+                                  is_queued);
+          };
           snapshot.job.set_queue_time_ms(
-              get_queue_time(participant, snapshot.latest_plan, *record, start_time_ms_, requeue_time_ms_));
+              get_time_ms(participant.get_proposer().get_blocker().kind == PlanBlocker::Kind::kWorkersBusy));
+          snapshot.busy_queue_time_ms = get_time_ms(/*is_queued=*/true);
           progress_.begin_planning();
           participant.handle_snapshot(snapshot);
         };

@@ -1,0 +1,24 @@
+# Queued jobs saturated the store and exceeded the memory limit
+
+**Found by** an independent tester of the core: `queued_jobs_saturate_store` and `queued_jobs_exceed_memory`.
+
+**Symptom.** With 200 queued jobs on an S3 store that allows 50 requests a second, 4 jobs ended in 120 s, where the limit allows 40, and the workers
+became unhealthy. With 250 jobs, a worker took 124 MiB under a limit of 96.
+
+**Cause.** A queued job polls its workers about once a second, which keeps its position. Each attempt first loaded a store snapshot, on three threads.
+
+**Fix.** A poll reply counts the jobs before this one in the worker's queue. With at least n on every polled worker, the proposer reuses its snapshot
+for 4 n failure timeouts, with the worker's latest listing of the leases. The first job of each queue loads one for each poll, as before.
+A reused snapshot never yields a plan: once no worker is busy, the proposer loads a new one and polls again. It keeps its admissions for a sixth of
+a failure timeout meanwhile, so that jobs start in parallel, but slow loads cannot starve an earlier job. A cancellation now also reaches the acceptor of
+a job without a plan, and a proposer that finishes tells the workers at which the job is queued.
+
+**Rejected.** Storing the plan after a check of the outcome, without a second poll: during a store stall the admissions expire, so any number of
+such plans could take the same memory afterwards.
+
+**Test.** `tests/integration/test_queued_jobs.py` (214 snapshots in 6 s before the fix), and `QueuedJobTest` in the simulation.
+The tester's first script ends 31 jobs with this fix alone, and 33 with the [retry budget](s3-throttling.md).
+
+**Cost.** One protocol field. A job that is admitted while its snapshot is reused needs a second poll. A queued job whose cancellation reaches no
+proposer keeps its position until it is first, or its snapshot expires. All queued jobs of a failed worker still load a snapshot at once, and a job that
+waits for the memory of its file list still loads one for each attempt.

@@ -1,0 +1,48 @@
+"""Jobs that wait for admission send few store requests, and still notice cancellations and free memory."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from deployment import Deployment
+from s3_servers import BUCKET, ThrottlingProxy, run_minio, run_server
+from support.program import wait_until
+from test_admission import wait_for_admission_decision
+
+QUEUED_JOB_COUNT = 40
+
+
+@pytest.fixture
+def proxy(tmp_path, monkeypatch):
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    with run_minio(tmp_path / "minio") as variables:
+        yield ThrottlingProxy(variables["AWS_ENDPOINT_URL"])
+
+
+def fill_queue(deployment, worker):
+    """Returns the paths of the running jobs, and those of the queued jobs in order of submission."""
+    long_job = deployment.generate_long_job()
+    running_paths, queued_paths = [], []
+    while len(queued_paths) < QUEUED_JOB_COUNT:
+        job_path = worker.submit_job(long_job)
+        (running_paths if wait_for_admission_decision(worker, job_path) else queued_paths).append(job_path)
+    return running_paths, queued_paths
+
+
+def test_queued_jobs_rarely_read_their_inventories(tmp_path, proxy):
+    with run_server(proxy) as variables, Deployment(tmp_path, f"s3://{BUCKET}/store", variables) as deployment:
+        fill_queue(deployment, deployment.start_worker())
+        proxy.requests.clear()
+        # Each snapshot of a queued job checks its inventory. The scan for unfinished jobs does not.
+        time.sleep(6)
+        assert sum("/inventories/" in path for _, path, _, _ in proxy.requests.copy()) < QUEUED_JOB_COUNT
+
+
+def test_job_starts_after_another_worker_cancels_its_predecessors(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        workers = [deployment.start_worker() for _ in range(2)]
+        running_paths, queued_paths = fill_queue(deployment, workers[0])
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda path: workers[1].request_document(path + "/cancel", {}), queued_paths[:-1]))
+        workers[1].request_document(running_paths[0] + "/cancel", {})
+        wait_until(lambda: workers[0].request_document(queued_paths[-1])["progress"]["epoch"], 30)
