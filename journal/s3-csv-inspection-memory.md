@@ -23,7 +23,7 @@ of its limit unmaps its code pages, of which about half are mapped again.
 `test_s3_objects.py`, and `test_inventory_of_gzip_files_stays_within_memory_limit` in `test_input_memory.py`.
 
 **Cost.** Below 144 MiB, large files are inspected by one thread. With 64 MiB, the gzip job took 10 s instead of 7, and with 1 GiB 2.9 s instead of 2.7.
-That was on loopback; a distant server costs more. A Parquet file whose name lacks `.parquet` counts as CSV.
+That was on loopback; a distant server costs more.
 
 **Concurrent requests.** The calling thread of an HTTP request was not counted, so 16 concurrent inventories of 12 MiB objects took 120 MiB of 64.
 Reserving its block like a file list would give status 503 beside a large job. Instead, the CSV files of all inventory requests wait in one queue

@@ -51,7 +51,7 @@ struct Cache::Implementation {
   SharedBuffer keep_in_memory(uint64_t job_number, const std::string& key, const SharedBuffer& buffer,
                               SpillPolicy spill_policy) {
     const SpaceRequest request{job_number, buffer->capacity() + key.size() + kEntryOverheadBytes, EntryPriority::kLow,
-                               spill_policy == SpillPolicy::kAllowed};
+                               spill_policy != SpillPolicy::kNever};
     return std::static_pointer_cast<const Buffer>(
         memory.insert_entry(request, key, std::const_pointer_cast<Buffer>(buffer)));
   }
@@ -208,9 +208,10 @@ bool JobCache::prefault_page(uint64_t total_bytes) {
 SharedBuffer JobCache::insert_buffer(const CacheKey& key, Buffer buffer, SpillPolicy spill_policy) {
   const std::string qualified_key = qualify_key(key);
   SharedBuffer content = std::make_shared<Buffer>(std::move(buffer));
-  if (SharedBuffer kept = cache_.keep_in_memory(job_number_, qualified_key, content, spill_policy)) return kept;
-  if (spill_policy == SpillPolicy::kAllowed) cache_.disk.queue_write(job_number_, qualified_key, content);
-  return content;
+  const SharedBuffer kept = cache_.keep_in_memory(job_number_, qualified_key, content, spill_policy);
+  if (spill_policy == SpillPolicy::kAlways || (spill_policy == SpillPolicy::kAllowed && !kept))
+    cache_.disk.queue_write(job_number_, qualified_key, content);
+  return kept ? kept : content;
 }
 
 SharedBuffer JobCache::find_buffer(const CacheKey& key) {

@@ -71,7 +71,11 @@ struct CacheKey {
   CacheScope scope = CacheScope::kWorker;
 };
 
-enum class SpillPolicy { kNever, kAllowed };
+enum class SpillPolicy {
+  kNever,
+  kAllowed,
+  kAlways,  // Also written to disk if it is kept in memory, so that it survives an eviction by another job.
+};
 
 template <typename Object>
 struct SizedObject {

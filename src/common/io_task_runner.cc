@@ -15,8 +15,9 @@ namespace {
 std::atomic<uint64_t> max_thread_bytes = UINT64_MAX;
 std::atomic<uint64_t> reserved_thread_bytes = 0;
 
-bool try_reserve_thread_memory(uint64_t size_bytes) {
-  for (uint64_t bytes = reserved_thread_bytes; size_bytes == 0 || bytes + size_bytes <= max_thread_bytes;) {
+bool try_reserve_thread_memory(uint64_t size_bytes, bool is_remote) {
+  const uint64_t max_bytes = is_remote ? max_thread_bytes.load() : max_thread_bytes / 4 * 3;
+  for (uint64_t bytes = reserved_thread_bytes; size_bytes == 0 || bytes + size_bytes <= max_bytes;) {
     if (reserved_thread_bytes.compare_exchange_weak(bytes, bytes + size_bytes)) return true;
   }
   return false;
@@ -68,7 +69,8 @@ void IoTaskRunner::run_parallel(size_t count, const std::function<void(size_t)>&
     size_t max_thread_count = std::min(count, thread_count_);
     // Other runners may free memory between two tasks.
     do {
-      while (threads.size() + 1 < max_thread_count && next_index < count && try_reserve_thread_memory(task_bytes_)) {
+      while (threads.size() + 1 < max_thread_count && next_index < count &&
+             try_reserve_thread_memory(task_bytes_, is_remote_)) {
         if (try_start_thread(threads, run_thread)) continue;
         reserved_thread_bytes -= task_bytes_;
         max_thread_count = 0;

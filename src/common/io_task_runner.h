@@ -21,9 +21,10 @@ class IoTaskRunner : public TaskRunner {
   static constexpr size_t kDefaultThreadCount = 16;
 
   // Each task allocates up to `task_bytes`. A thread beside the calling one starts only while those fit in the bound of
-  // limit_io_thread_memory. Nothing waits for that memory, so blocked tasks cannot stall another runner.
-  explicit IoTaskRunner(size_t thread_count = kDefaultThreadCount, uint64_t task_bytes = 0)
-      : thread_count_(thread_count), task_bytes_(task_bytes) {}
+  // limit_io_thread_memory. Nothing waits for that memory, so blocked tasks cannot stall another runner. Tasks on a
+  // file system can block indefinitely, so a quarter of the bound is only for runners with `is_remote`.
+  explicit IoTaskRunner(size_t thread_count = kDefaultThreadCount, uint64_t task_bytes = 0, bool is_remote = false)
+      : thread_count_(thread_count), task_bytes_(task_bytes), is_remote_(is_remote) {}
 
   // Starts no call after an exception, and rethrows that of the lowest index. Uses fewer threads at the process's
   // limit.
@@ -34,6 +35,7 @@ class IoTaskRunner : public TaskRunner {
  private:
   size_t thread_count_;
   uint64_t task_bytes_;
+  bool is_remote_;
 };
 
 }  // namespace exactsplit

@@ -42,6 +42,11 @@ struct BlockScan {
   StructureEvidence evidence;
 };
 
+uint64_t select_block_stride(const CsvContent& content) {
+  if (content.decoded) return kMaxCsvBlockStride;
+  return std::clamp(content.get_size() / 64, kMinCsvBlockStride, kMaxCsvBlockStride);
+}
+
 class BlockScanner {
  public:
   BlockScanner(const CsvContent& content, const CsvDialect& dialect, size_t field_count,
@@ -79,7 +84,8 @@ class BlockScanner {
     if (offset < buffer_offset_ || std::min(offset + max_size, content_.get_size()) > buffer_offset_ + buffer_.size()) {
       const bool is_costly = content_.decoded || content_.reader.get_efficient_read_size() > 0;
       Bytes().swap(buffer_);  // Frees it before the next one is allocated.
-      buffer_ = content_.read_bytes(offset, is_costly ? kMaxCsvBlockStride + kScanWindowBytes + max_size : max_size);
+      buffer_ = content_.read_bytes(offset,
+                                    is_costly ? select_block_stride(content_) + kScanWindowBytes + max_size : max_size);
       buffer_offset_ = offset;
     }
     return ByteView(buffer_).substr(offset - buffer_offset_, max_size);
@@ -145,11 +151,6 @@ class BlockScanner {
   Bytes buffer_;
   uint64_t buffer_offset_ = 0;
 };
-
-uint64_t select_block_stride(const CsvContent& content) {
-  if (content.decoded) return kMaxCsvBlockStride;
-  return std::clamp(content.get_size() / 64, kMinCsvBlockStride, kMaxCsvBlockStride);
-}
 
 // Refuses a footer that holds a row, as the end of a file without a footer does: skipping it would lose that row.
 void check_footer(const CsvContent& content, uint64_t offset, const CsvDialect& dialect, size_t field_count) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
@@ -34,7 +35,8 @@ CsvSource::CsvSource(PinnedFiles& files, ReadPipeline& pipeline, const Job& job,
       blocks_(list_blocks(files.get_inventory())),
       headers_("csv-header", files, cache, load_header),
       block_claims_(blocks_.size()),
-      block_mutexes_(blocks_.size()) {
+      block_mutexes_(blocks_.size()),
+      was_block_parsed_(blocks_.size()) {
   if (blocks_.empty()) return;
   columns_ = list_columns(job, settings_);
   ByteWriter identity;
@@ -124,12 +126,14 @@ void CsvSource::plan_blocks(Range block_indices) {
   planned_blocks_.insert(block_indices);
   std::vector<size_t> file_indices;
   uint64_t task_bytes = 0;
+  bool is_remote = true;
   for (const Range& range : new_blocks.get_ranges()) {
     for (size_t index = range.begin; index < range.end; ++index) {
       const Block& block = blocks_[index];
       const std::shared_ptr<const FileReader> reader = files_.find_prefetch_reader(block.file_index);
       const CsvDialect& dialect = files_.get_inventory().files[block.file_index].csv->dialect;
       if (!reader || cache_.contains_entry(create_key(index, 0))) continue;
+      is_remote = is_remote && reader->is_remote();
       if (!needs_decoding(*reader, dialect.syntax.encoding)) {
         planned_reads_[&block] = pipeline_.plan_read({{reader, block.bytes}});
       } else {
@@ -140,9 +144,8 @@ void CsvSource::plan_blocks(Range block_indices) {
   }
   const InputWaitScope scope;
   // Loading the header of a compressed file decompresses all of it.
-  IoTaskRunner(4 * task_runner_.get_thread_count(), task_bytes).run_parallel(file_indices.size(), [&](size_t index) {
-    headers_.get_object(file_indices[index]);
-  });
+  IoTaskRunner(4 * task_runner_.get_thread_count(), task_bytes, is_remote)
+      .run_parallel(file_indices.size(), [&](size_t index) { headers_.get_object(file_indices[index]); });
 }
 
 std::unique_ptr<ReadPipeline::Read> CsvSource::take_planned_read(const Block& block) {
@@ -287,10 +290,13 @@ SharedBuffer CsvSource::load_group(size_t block_index, size_t group_index) {
                                 SpillPolicy::kAllowed);
   }
   const std::vector<Bytes> encoded_columns = parse_block(block, columns_);
+  // A second parse shows that groups were evicted without being spilled, which would recur for each column.
+  const SpillPolicy spill_policy =
+      std::exchange(was_block_parsed_[block_index], 1) != 0 ? SpillPolicy::kAlways : SpillPolicy::kAllowed;
   SharedBuffer requested_group;
   for (size_t index = 0; index * group_size < columns_.size(); ++index) {
     SharedBuffer group = cache_.insert_buffer(create_key(block_index, index),
-                                              pack_group(select_group(encoded_columns, index)), SpillPolicy::kAllowed);
+                                              pack_group(select_group(encoded_columns, index)), spill_policy);
     if (index == group_index) requested_group = std::move(group);
   }
   return requested_group;

@@ -82,6 +82,7 @@ class CsvSource final : public ColumnSource {
   FileObjectCache<FileHeader> headers_;
   WorkClaims block_claims_;
   std::vector<std::mutex> block_mutexes_;  // Held while the block is parsed.
+  std::vector<uint8_t> was_block_parsed_;  // Each element requires its block's mutex.
   std::mutex planning_mutex_;
   RangeSet planned_blocks_;
   std::map<const Block*, std::unique_ptr<ReadPipeline::Read>> planned_reads_;

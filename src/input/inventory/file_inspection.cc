@@ -5,6 +5,7 @@
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
+#include "common/io_task_runner.h"
 #include "common/reading_scope.h"
 #include "input/csv/csv_header.h"
 #include "input/csv/csv_index.h"
@@ -25,6 +26,8 @@
 
 namespace exactsplit {
 namespace {
+
+struct UnexpectedCsvError : std::exception {};
 
 InputFile inspect_synthetic(const std::string& uri) {
   const SyntheticParameters parameters = parse_synthetic_uri(uri);
@@ -59,7 +62,8 @@ void confirm_csv_header(const CsvContent& content, const CsvOptions& options, co
   throw_unavailable("cannot read file {}: two responses have different CSV headers", quote_text(reader.get_uri()));
 }
 
-InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_options, TaskRunner& task_runner) {
+InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_options, TaskRunner& task_runner,
+                          bool accepts_csv) {
   InputFile file{.uri = reader.get_uri(), .version = reader.get_version(), .size_bytes = reader.get_size()};
   if (!is_csv_file(reader)) {
     const ParquetFooter footer = read_parquet_footer(reader);
@@ -68,6 +72,7 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
     if (file.row_count == 0) file.column_names = footer.schema->names.get_names();
     return file;
   }
+  if (!accepts_csv) throw UnexpectedCsvError();
   const ReadingScope* scope = ReadingScope::get_current();
   const bool is_inventory_request = scope != nullptr && scope->get_crashing_versions() != nullptr;
   const InspectionReservation reservation(
@@ -83,7 +88,8 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
 }
 
 InputFile inspect_version(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
-                          const std::filesystem::path& data_directory, TaskRunner& task_runner) {
+                          const std::filesystem::path& data_directory, TaskRunner& task_runner,
+                          bool accepts_csv = true) {
   const auto scope = continue_reading_scope(ReadingScope::get_current(), uri, status.version);
   static FileMemo<InputFile> memo;
   std::string options_key = fmt::format(
@@ -95,7 +101,7 @@ InputFile inspect_version(const std::string& uri, const FileStatus& status, cons
                                              layout.footer_offset, layout.delimiter, layout.uri));
   }
   return memo.find_or_compute(uri, status, data_directory, options_key, [&](const FileReader& reader) {
-    return inspect_content(reader, csv_options, task_runner);
+    return inspect_content(reader, csv_options, task_runner, accepts_csv);
   });
 }
 
@@ -178,6 +184,15 @@ InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
   } catch (const Error&) {
     check_read_permission(uri, data_directory);
     throw;
+  }
+}
+
+std::optional<InputFile> try_inspect_parquet_object(const std::string& uri, const CsvOptions& csv_options) {
+  IoTaskRunner task_runner(1);
+  try {
+    return inspect_version(uri, fetch_file_status(uri, {}), csv_options, {}, task_runner, /*accepts_csv=*/false);
+  } catch (const UnexpectedCsvError&) {
+    return std::nullopt;
   }
 }
 

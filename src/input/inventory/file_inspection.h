@@ -28,6 +28,9 @@ LocalPin get_default_pin(const JobInput& input);
 // Returns the memory of one thread that inspects the file, without a Parquet footer.
 uint64_t estimate_inspection_bytes(std::string_view uri, uint64_t size_bytes = UINT64_MAX);
 
+// As inspect_file for an S3 object, but returns nothing instead of indexing CSV, and so needs no memory for a block.
+std::optional<InputFile> try_inspect_parquet_object(const std::string& uri, const CsvOptions& csv_options);
+
 // Reads a Parquet footer or indexes a whole CSV file. The process remembers the result by version, so that a repeated
 // call costs one stat or HEAD request.
 InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,

@@ -206,6 +206,36 @@ uint64_t estimate_max_inspection_bytes(const std::vector<std::string>& uris, con
   return size_bytes;
 }
 
+bool are_s3_objects(const std::vector<std::string>& uris) {
+  return std::ranges::all_of(uris, [](const std::string& uri) { return uri.starts_with(kS3Scheme); });
+}
+
+// Only its content shows that an object such as Hive's 000000_0 is Parquet. If the first of `uris` is one, this fills
+// `files` from `next_index` on, with threads that reserve no memory for a CSV block. It stops at CSV, which it omits.
+void inspect_parquet_without_suffix(const std::vector<std::string>& uris, const CsvOptions& csv_options,
+                                    TaskRunner& task_runner, size_t thread_count, std::atomic<size_t>& next_index,
+                                    std::vector<InputFile>& files) {
+  if (uris.size() < 2 || !are_s3_objects(uris) || std::filesystem::path(uris.front()).has_extension()) return;
+  const auto try_inspect_object = [&](size_t index) {
+    std::optional<InputFile> file;
+    // This loop throws once the job has ended.
+    task_runner.run_parallel(1, [&](size_t) { file = try_inspect_parquet_object(uris[index], csv_options); });
+    return file;
+  };
+  const std::optional<InputFile> first_file = try_inspect_object(0);
+  if (!first_file || first_file->csv) return;
+  std::atomic<bool> has_csv = false;
+  IoTaskRunner(thread_count).run_parallel(uris.size(), [&](size_t) {
+    const size_t index = has_csv ? uris.size() : next_index++;
+    if (index >= uris.size()) return;
+    if (std::optional<InputFile> file = try_inspect_object(index)) {
+      files[index] = std::move(*file);
+    } else {
+      has_csv = true;
+    }
+  });
+}
+
 [[noreturn]] void throw_unreachable_holders(std::string_view refusal, const std::vector<std::string>& addresses) {
   throw_unavailable("{}; cannot get the local:// files of workers [{}]", refusal, fmt::join(addresses, ", "));
 }
@@ -406,9 +436,11 @@ std::vector<InputFile> FileInspector::inspect_shared_files(Inspection& inspectio
   const bool uses_io_threads = is_remote || dynamic_cast<IoTaskRunner*>(&task_runner) != nullptr;
   const size_t thread_count = task_runner.get_thread_count();
   IoTaskRunner io_file_runner(is_remote ? request_count : thread_count,
-                              estimate_max_inspection_bytes(inspection.uris, inspection.statuses));
+                              estimate_max_inspection_bytes(inspection.uris, inspection.statuses),
+                              are_s3_objects(inspection.uris));
   IoTaskRunner io_block_runner(
-      is_remote ? request_count / std::clamp<size_t>(file_count, 1, request_count) : thread_count, kMaxCsvTaskBytes);
+      is_remote ? request_count / std::clamp<size_t>(file_count, 1, request_count) : thread_count, kMaxCsvTaskBytes,
+      are_s3_objects(inspection.uris));
   TaskRunner& file_runner = uses_io_threads ? io_file_runner : task_runner;
   TaskRunner& block_runner = uses_io_threads ? io_block_runner : task_runner;
   const auto inspect_missing_file = [&](size_t index) {
@@ -423,8 +455,11 @@ std::vector<InputFile> FileInspector::inspect_shared_files(Inspection& inspectio
                                     : inspect_file(uri, inspection.csv_options, {}, block_runner);
     });
   };
-  std::packaged_task<void()> own_share(
-      [&] { file_runner.run_parallel(file_count, [&](size_t) { inspect_missing_file(inspection.next_index++); }); });
+  std::packaged_task<void()> own_share([&] {
+    inspect_parquet_without_suffix(inspection.uris, inspection.csv_options, task_runner, request_count,
+                                   inspection.next_index, inspection.files);
+    file_runner.run_parallel(file_count, [&](size_t) { inspect_missing_file(inspection.next_index++); });
+  });
   const std::shared_future<void> own_result = own_share.get_future();
   auto peer_result = std::async(std::launch::async, [&, own_result, caller_scope = ReadingScope::get_current()] {
     const auto scope = continue_reading_scope(caller_scope);
@@ -617,15 +652,19 @@ nlohmann::json FileInspector::send_request(const WorkerIdentity& peer, const nlo
 // Inspects request.uris, or else this worker's files under the local:// paths of request.job.
 nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& request, FileListMemory& memory) const {
   const Job job = parse_job(request.at("job"));
-  IoTaskRunner block_runner(IoTaskRunner::kDefaultThreadCount, kMaxCsvTaskBytes);
   const LocalPin pin = request.value("pins_copies", false) ? LocalPin::kCopy : LocalPin::kContent;
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {
     check_crashing_versions(uris, data_directory_);
     memory.reserve_bytes(
         std::transform_reduce(uris.begin(), uris.end(), uint64_t{0}, std::plus(), estimate_file_memory));
     std::vector<InputFile> files(uris.size());
-    IoTaskRunner file_runner(IoTaskRunner::kDefaultThreadCount, estimate_max_inspection_bytes(uris, statuses));
+    constexpr size_t kThreadCount = IoTaskRunner::kDefaultThreadCount;
+    IoTaskRunner file_runner(kThreadCount, estimate_max_inspection_bytes(uris, statuses), are_s3_objects(uris));
+    IoTaskRunner block_runner(kThreadCount, kMaxCsvTaskBytes, are_s3_objects(uris));
+    std::atomic<size_t> next_index = 0;
+    inspect_parquet_without_suffix(uris, job.input.csv, block_runner, kThreadCount, next_index, files);
     file_runner.run_parallel(uris.size(), [&](size_t index) {
+      if (!files[index].uri.empty()) return;
       const auto scope = continue_reading_scope(ReadingScope::get_current(), uris[index]);
       files[index] = inspect_file(uris[index], job.input.csv, data_directory_, block_runner, pin);
     });
