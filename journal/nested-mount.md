@@ -141,7 +141,7 @@ The tester of the comparison found the first case, and the fixer the other two. 
 | That worker's role | Symptom | Fix |
 |---|---|---|
 | A member | The job was refused: "changed after it was pinned" | For a file with another inode and no later modification time, it asks the other workers. If one has the pinned version on a deeper mount, the error counts as a missing mount, and others read the rows |
-| The acceptor | The inventory had the copy's 4,100 rows instead of 6,000 | Peers report the volume of each directory with another inode. If one is mounted deeper, and its first pinned file has another size or a later modification time, the job is refused with that file |
+| The acceptor | The inventory had the copy's 4,100 rows instead of 6,000 | Peers report the volume of each directory with another inode. If one is mounted deeper, and a pinned file has another size or a later modification time, the job is refused with that file |
 | A helper in a shared inspection | The acceptor pinned the copy's versions, and had to pin again | The acceptor checks each version, and inspects the batch itself if one differs |
 
 **Tests.** `-k stale_copy` in `tests/fault/test_nested_mounts.py`.
@@ -157,3 +157,40 @@ files `a` and `b` on its own disk, and worker B with only `c` at the same path o
 a part of the input and that would drop rows. Both workers observe the same files and mounts, so the job is refused, with the path. Likewise, if `c` is another
 version of `a`, either may be the stale one. A note with two delimited lines is also a valid table, and one with the input's extension may be a part without its header, or with
 another delimiter. `test_stale_data_file_on_unmounted_peer_is_ignored` is expected to fail.
+
+## Only the first file of a copy was compared
+
+An independent tester of the last three fixes found these.
+
+**Symptom.** The acceptor had a stale copy in its mount point. If the volume had changed a later file, or deleted one, a job succeeded with 6 rows instead of 104 or 106.
+
+**Fix.** The acceptor fetches the peer's versions of all pinned files below such a directory, up to 1,024 in a request. A deleted file also refuses the job, if the
+volume has a copy of another one. Without any, it may be an unrelated disk. A file on a further mount of the acceptor does not count.
+
+**Tests.** `test_acceptor_compares_every_file_of_a_stale_copy`, and `-k 'empty_volume or current_copy'` for false refusals.
+
+**Cost.** Such a peer opens each pinned file once for each batch of directories that has an ancestor of it. The inventory of a current copy with 5,000 directories
+took 2.6 s instead of 11 to 14 s on a loaded machine, because a request no longer covers just one directory.
+
+**An identical copy with later modification times on the peer's mount stays refused.** Its status equals that of a file whose labels were rewritten at the same size
+(case `rewrite`). Only reading both copies whole would tell them apart, and a path without `local://` must name the same files on every worker.
+
+**Limit.** Only listed directories are compared, so the inventory of a path that names a file has the copy's rows
+(`test_acceptor_does_not_pin_stale_copy_of_a_named_file`, expected to fail). Comparing its parent would make every job on single files ask all workers and wait for
+a majority; that was not attempted. A mount without stable inodes, such as FUSE, is not compared either, and was not tested.
+
+### Nested partitions exceeded the documented file limit
+
+**Symptom.** 4,096 files, each below four directories of its own, were refused at `--memory-limit 128MiB`.
+
+**Cause.** The directories' memory was added to the peak of the files, which comes only when the inventory is encoded.
+
+**Fix.** The directories are freed before that, and share half of the files' reservation. Test: `test_nested_partitions_fit_the_documented_file_limit`.
+
+**Cost.** At that limit, six directories for each of 4,096 files fit, with a peak of 95 MiB. Eight are refused, with a limit of 139 MiB. At the limit that their refusal named,
+30,000 files with five each took 293 of 335 MiB.
+
+### No warning after a lease expired
+
+The warning named only the silent workers of the last attempt, which no longer had the expired one. It now covers all attempts.
+Test: `test_warning_names_worker_whose_lease_expires_during_the_comparison`.

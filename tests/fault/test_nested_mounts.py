@@ -283,6 +283,63 @@ def test_acceptor_does_not_pin_stale_copy_below_its_mount_point(deployment, job,
         assert response.status == 400 and f"worker={worker.address} has mounted" in response.document["error"]
 
 
+def start_with_partitioned_copy(deployment, partition_count):
+    """Returns a worker with a copy in the mount point, the volume that its peer has mounted there, and a job."""
+    volume, mount_point = deployment.directory / "volume", deployment.directory / "mount"
+    for index in range(partition_count):
+        (volume / f"{index:04}").mkdir(parents=True)
+        for name in ("a", "b"):
+            (volume / f"{index:04}/{name}.csv").write_text(f"x,y\n{name}{index},0\n")
+    shutil.copytree(volume, mount_point)
+    start_with_bind_mount(deployment, volume, mount_point)
+    job = {"input": {"paths": [str(mount_point)]}, "label": {"column": "y"}, "features": ["x"], "min_treatment_rows": 1}
+    return deployment.start_worker(), volume, job
+
+
+@pytest.mark.parametrize("partition_count", [2, 1100])
+@pytest.mark.parametrize("change", ["append", "rewrite", "delete_file", "delete_directory"])
+def test_acceptor_compares_every_file_of_a_stale_copy(deployment, change, partition_count):
+    worker, volume, job = start_with_partitioned_copy(deployment, partition_count)
+    assert worker.request_document("/v1/inventories", {"job": job})["row_count"] == 2 * partition_count
+    directory = max(volume.iterdir())
+    path = directory / "b.csv"
+    if change == "append":
+        path.write_text(path.read_text() + "c,1\n")
+    elif change == "rewrite":  # Only the modification time differs, as for an identical copy.
+        path.write_text(path.read_text().replace(",0", ",1"))
+    elif change == "delete_file":
+        path.unlink()
+    else:
+        shutil.rmtree(directory)
+    response = worker.send_request("POST", "/v1/inventories", {"job": job})
+    assert response.status == 400 and f"/mount/{directory.name}/" in response.document["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only listed directories are compared")
+def test_acceptor_does_not_pin_stale_copy_of_a_named_file(deployment):
+    worker, volume, job = start_with_partitioned_copy(deployment, 1)
+    (volume / "0000/a.csv").write_text("x,y\na,0\nc,1\n")
+    job = replace_input(job, paths=[str(deployment.directory / "mount/0000/a.csv")])
+    response = worker.send_request("POST", "/v1/inventories", {"job": job})
+    assert response.status == 400 or response.document["row_count"] == 2
+
+
+def test_peer_with_an_empty_volume_does_not_refuse_the_input(deployment):
+    worker, volume, job = start_with_partitioned_copy(deployment, 2)
+    for path in volume.glob("*/*.csv"):
+        path.unlink()
+    assert worker.request_document("/v1/inventories", {"job": job})["row_count"] == 4
+
+
+def test_nested_mount_in_a_current_copy_is_not_stale(deployment):
+    _, volume, job = start_with_partitioned_copy(deployment, 2)
+    nested_volume = (volume / "0001").rename(deployment.directory / "nested")
+    worker = start_with_bind_mount(deployment, nested_volume, deployment.directory / "mount/0001")
+    for path in (deployment.directory / "mount/0001").iterdir():
+        path.unlink()
+    assert worker.request_document("/v1/inventories", {"job": job})["row_count"] == 4
+
+
 def test_stale_copy_in_a_bind_mount_does_not_overrule_newer_files(deployment, job):
     worker, _, mounted_job = start_with_stale_copy(deployment, job)
     for path in (deployment.directory / "mount").iterdir():
@@ -435,3 +492,12 @@ def test_job_with_empty_directory_succeeds_beside_paused_worker(deployment, job)
     list_files(job)[0].with_name("empty").mkdir()
     peer.process.send_signal(signal.SIGSTOP)
     assert worker.run_job(job) == expected
+
+
+def test_warning_names_worker_whose_lease_expires_during_the_comparison(deployment, job):
+    worker, _, holder = (start_with_volumes(deployment, job, each) for each in ([0, 1], [0, 1], [0, 1, 2]))
+    mounted_job = replace_input(job, paths=[MOUNT_PATH])
+    mounted_job["input"].pop("expected_row_count")
+    holder.process.send_signal(signal.SIGSTOP)
+    worker.request_document("/v1/inventories", {"job": mounted_job})
+    assert f"workers [{holder.address}]; a volume that only they have is omitted" in worker.log_path.read_text()

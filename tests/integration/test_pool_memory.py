@@ -74,6 +74,16 @@ def test_file_list_is_refused_while_it_is_listed_and_named_limit_suffices(deploy
         assert get_row_count(worker, worker.submit_job(job)) == 120_000
 
 
+def test_nested_partitions_fit_the_documented_file_limit(deployment):
+    root = deployment.directory / "data"
+    for index in range(4096):
+        directory = root / f"customer={index}/year=2026/month=01/day=01"
+        directory.mkdir(parents=True)
+        (directory / "part.csv").write_text(f"y,x\n0,{index}\n1,{index}\n")
+    with deployment.start_checked_worker(128) as worker:
+        assert get_row_count(worker, worker.submit_job(create_file_job([root]))) == 8192
+
+
 def test_cited_inventory_is_refused_before_it_is_decoded(deployment, file_directories):
     job = create_file_job(file_directories[:20])
     with deployment.start_checked_worker(1024) as worker:

@@ -9,19 +9,6 @@ namespace exactsplit {
 namespace {
 
 uint64_t get_text_size(const SelectedPath& path) { return path.first.size() + path.second.pattern.size(); }
-uint64_t get_text_size(const AbsentPaths::Directories::value_type& entry) { return get_text_size(entry.first); }
-
-// Returns the longest prefix of [begin, end) that fits in a request, even if JSON escapes every byte.
-template <typename Iterator>
-std::ranges::subrange<Iterator> take_batch(Iterator begin, Iterator end) {
-  constexpr uint64_t kMaxTextBytes = uint64_t{512} << 10;
-  Iterator position = begin;
-  for (uint64_t count = 0, text_bytes = 0;
-       position != end && count < kMaxComparedPathCount && text_bytes < kMaxTextBytes; ++count) {
-    text_bytes += get_text_size(*position++);
-  }
-  return {begin, position};
-}
 
 }  // namespace
 
@@ -51,7 +38,9 @@ std::vector<AbsentPaths::Batch> AbsentPaths::list_batches() const {
   auto path = paths_.begin();
   auto directory = directories_.begin();
   while (path != paths_.end() || directory != directories_.end()) {
-    batches.push_back({take_batch(path, paths_.end()), take_batch(directory, directories_.end())});
+    batches.push_back(
+        {take_batch(path, paths_.end(), get_text_size),
+         take_batch(directory, directories_.end(), [](const auto& entry) { return get_text_size(entry.first); })});
     path = batches.back().paths.end();
     directory = batches.back().directories.end();
   }

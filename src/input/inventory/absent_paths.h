@@ -11,6 +11,18 @@ namespace exactsplit {
 
 using DirectorySummaries = std::map<SelectedPath, DirectorySummary>;
 
+// Returns the longest prefix of [begin, end) that fits in a request, even if JSON escapes every byte.
+template <typename Iterator>
+std::ranges::subrange<Iterator> take_batch(Iterator begin, Iterator end, const auto& get_text_size) {
+  constexpr uint64_t kMaxTextBytes = uint64_t{512} << 10;
+  Iterator position = begin;
+  for (uint64_t count = 0, text_bytes = 0;
+       position != end && count < kMaxComparedPathCount && text_bytes < kMaxTextBytes; ++count) {
+    text_bytes += get_text_size(*position++);
+  }
+  return {begin, position};
+}
+
 // Where a listing may have missed a volume that this machine lacks: in directories without data, at broken links, and
 // in directories that may lack even the mount point. Every worker is asked about them.
 class AbsentPaths {

@@ -112,7 +112,8 @@ class FileLister {
   }
 
   void check_memory() const {
-    if (is_only_counting_) memory_.throw_shortage(std::max(file_bytes_, object_bytes_), file_bytes_ + omitted_bytes_);
+    const uint64_t peak_bytes = estimate_peak_bytes();
+    if (is_only_counting_) memory_.throw_shortage(std::max(peak_bytes, object_bytes_), peak_bytes + omitted_bytes_);
   }
 
   void check_commits() const {
@@ -153,15 +154,20 @@ class FileLister {
     return relative_path.ends_with('/') ? pattern.selects_descendant(relative_path) : pattern.selects(relative_path);
   }
 
-  [[nodiscard]] bool try_reserve_more(uint64_t size_bytes) {
-    file_bytes_ += size_bytes;
-    is_only_counting_ = is_only_counting_ || !memory_.try_reserve(file_bytes_);
+  // The files reach their peak after `absent_paths_` is freed, and take less than half of it until then.
+  [[nodiscard]] uint64_t estimate_peak_bytes() const {
+    return std::max(file_bytes_, file_bytes_ / 2 + directory_bytes_);
+  }
+
+  [[nodiscard]] bool try_reserve_peak() {
+    is_only_counting_ = is_only_counting_ || !memory_.try_reserve(estimate_peak_bytes());
     return !is_only_counting_;
   }
 
   void add_file(const std::string& uri, const std::string& identity) {
     if (!is_valid_utf8(uri)) throw_refused("cannot list file {}: its name is not valid UTF-8", quote_text(uri));
-    if (!try_reserve_more(estimate_file_memory(uri))) return used_directories_.clear();
+    file_bytes_ += estimate_file_memory(uri);
+    if (!try_reserve_peak()) return used_directories_.clear();
     const auto [entry, is_new] = uris_by_identity_.emplace(identity, uri);
     if (!is_new) {
       // Another worker's files may make it staged for one of the paths, so assemble_inventory checks it.
@@ -306,7 +312,8 @@ class FileLister {
     }
     ancestors_.pop_back();
     if (absent_paths_ == nullptr || (is_present && !is_compared)) return is_present;
-    if (!try_reserve_more(AbsentPaths::estimate_path_memory(path))) return is_present;
+    directory_bytes_ += AbsentPaths::estimate_path_memory(path);
+    if (!try_reserve_peak()) return is_present;
     if (is_present) {
       absent_paths_->add_directory(path, std::move(directory));
     } else {
@@ -411,9 +418,10 @@ class FileLister {
   FileListMemory& memory_;
   AbsentPaths* absent_paths_;
   std::string* denial_message_;
-  uint64_t file_bytes_ = 0;     // The memory of the selected files, and of `absent_paths_`.
-  uint64_t object_bytes_ = 0;   // That of the longest S3 listing.
-  uint64_t omitted_bytes_ = 0;  // That of the S3 objects that were not kept, if all are selected.
+  uint64_t file_bytes_ = 0;       // The memory of the selected files.
+  uint64_t directory_bytes_ = 0;  // That of `absent_paths_`.
+  uint64_t object_bytes_ = 0;     // That of the longest S3 listing.
+  uint64_t omitted_bytes_ = 0;    // That of the S3 objects that were not kept, if all are selected.
   bool is_only_counting_ = false;
   bool is_version_1_ = reader_version_ == 1;
   std::unordered_map<std::string, std::string> uris_by_identity_;

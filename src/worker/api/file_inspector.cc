@@ -410,6 +410,7 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
     throw;
   }
   check_mounts();
+  absent_paths = {};  // Its memory is part of the reservation for the files.
   std::vector<std::string> column_order = read_column_order(files, job.input);
   std::vector<std::string> unreachable_addresses;
   if (std::ranges::any_of(job.input.paths, is_local_uri))

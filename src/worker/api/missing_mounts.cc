@@ -48,22 +48,110 @@ VolumesByPath find_present_paths(const PathSet& paths) {
   return volumes;
 }
 
-// Returns the first non-empty one of the sorted `files` below `directory`, or null.
-const InputFile* find_first_file(std::span<const InputFile> files, const std::string& directory) {
-  for (auto file = std::ranges::lower_bound(files, directory, {}, &InputFile::uri);
-       file != files.end() && file->uri.starts_with(directory); ++file) {
-    if (file->size_bytes != 0) return &*file;
+// Returns those of the sorted `files` that are below `directory`.
+std::span<const InputFile> find_files_below(std::span<const InputFile> files, const std::string& directory) {
+  const auto begin = std::ranges::lower_bound(files, directory, {}, &InputFile::uri);
+  return {begin, std::partition_point(begin, files.end(),
+                                      [&](const InputFile& file) { return file.uri.starts_with(directory); })};
+}
+
+// Returns the first non-empty one of the sorted `files` below the deepest ancestor of `path` that has any, or null.
+const InputFile* find_nearest_file(std::span<const InputFile> files, std::string path) {
+  while (path.size() > 1) {
+    path.resize(path.rfind('/', path.size() - 2) + 1);
+    for (const InputFile& file : find_files_below(files, path)) {
+      if (file.size_bytes != 0) return &file;
+    }
   }
   return nullptr;
 }
 
-// Returns find_first_file of the deepest ancestor of `path` that has any, or null.
-const InputFile* find_nearest_file(std::span<const InputFile> files, std::string path) {
-  while (path.size() > 1) {
-    path.resize(path.rfind('/', path.size() - 2) + 1);
-    if (const InputFile* file = find_first_file(files, path)) return file;
+std::string get_parent_directory(const std::string& path) { return path.substr(0, path.rfind('/') + 1); }
+
+// Stands for the version of a file that does not exist. That of any other file that cannot be opened is "".
+constexpr const char* kAbsentVersion = "absent";
+
+std::vector<std::string> find_file_versions(const std::vector<std::string>& paths) {
+  std::vector<std::string> versions(paths.size());
+  IoTaskRunner().run_parallel(paths.size(), [&](size_t index) {
+    const FileOperationScope scope(paths[index]);
+    versions[index] = find_path_version(paths[index]);
+    std::error_code error;
+    if (versions[index].empty() &&
+        std::filesystem::symlink_status(paths[index], error).type() == std::filesystem::file_type::not_found) {
+      versions[index] = kAbsentVersion;
+    }
+  });
+  return versions;
+}
+
+// Returns one of `files` that a peer's `volume` has changed or deleted, and that is a copy in the mount point on this
+// worker, or null.
+const InputFile* find_stale_file(const std::vector<const InputFile*>& files, const Volume& volume,
+                                 const RequestSender& send_request) {
+  std::string directory;
+  bool is_in_mount_point = false;
+  const auto may_be_stale = [&](const InputFile& file) {
+    // This worker may have a further mount, which the peer lacks.
+    if (std::string parent = get_parent_directory(file.uri); parent != directory) {
+      directory = std::move(parent);
+      is_in_mount_point = is_mounted_below(volume, find_volume(directory));
+    }
+    // A link or an export can give both workers the same file, which a writer has replaced since it was pinned.
+    return is_in_mount_point && is_same_version(find_path_version(file.uri), file.version);
+  };
+  const InputFile* deleted_file = nullptr;
+  bool has_copy = false;  // Without any, the volume may be unrelated to the input.
+  for (auto position = files.begin(); position != files.end();) {
+    const auto batch = take_batch(position, files.end(), [](const InputFile* file) { return file->uri.size(); });
+    position = batch.end();
+    std::vector<std::string> uris;
+    for (const InputFile* file : batch) uris.push_back(file->uri);
+    const nlohmann::json versions = send_request({{"pinned_uris", uris}}).at("versions");
+    for (size_t index = 0; const InputFile* file : batch) {
+      const std::string version = versions.at(index++);
+      const bool is_empty = file->size_bytes == 0;  // It may be a marker in the mount point.
+      if (version == kAbsentVersion) {
+        if (deleted_file == nullptr && !is_empty && may_be_stale(*file)) deleted_file = file;
+      } else if (!version.empty() && !may_have_same_inode(version, file->version)) {
+        has_copy = has_copy || !is_empty;
+        const bool is_changed =
+            !has_same_size(version, file->version) || (!is_empty && is_modified_later(version, file->version));
+        if (is_changed && may_be_stale(*file)) return file;
+      }
+      if (has_copy && deleted_file != nullptr) return deleted_file;
+    }
   }
   return nullptr;
+}
+
+// Returns a refusal if this worker has a stale copy in one of `directories`, which have other inodes on `peer`.
+std::optional<Error> find_stale_copy_error(const VolumesByPath& directories, std::span<const InputFile> files,
+                                           const WorkerIdentity& peer, const RequestSender& send_request) {
+  struct MountedFiles {
+    Volume volume;
+    std::string last_directory;
+    std::vector<const InputFile*> files;
+  };
+  std::map<std::string, MountedFiles> files_by_mount_point;
+  for (const auto& [directory, volume] : directories) {
+    MountedFiles& mounted = files_by_mount_point[volume.mount_point];
+    if (!mounted.last_directory.empty() && directory.first.starts_with(mounted.last_directory)) continue;
+    if (!is_mounted_below(volume, find_volume(directory.first))) continue;
+    mounted.volume = volume;
+    mounted.last_directory = directory.first;
+    for (const InputFile& file : find_files_below(files, directory.first)) mounted.files.push_back(&file);
+  }
+  for (const auto& [mount_point, mounted] : files_by_mount_point) {
+    if (const InputFile* file = find_stale_file(mounted.files, mounted.volume, send_request)) {
+      return Error(ErrorKind::kRefused,
+                   fmt::format("cannot list input path {}: worker={} has mounted a volume there, on which file {} is "
+                               "absent or has another version; mount the same files on every worker, or use local:// "
+                               "for copies",
+                               quote_text(get_parent_directory(file->uri)), peer.api_address, quote_text(file->uri)));
+    }
+  }
+  return std::nullopt;
 }
 
 // Returns false if the peer has another version of `directory` while this worker's version does not change.
@@ -93,7 +181,7 @@ PeerComparison compare_with_peer(const AbsentPaths& absent_paths, std::span<cons
     const bool is_unlisted = absent_paths.is_unlisted_entry(path);
     if (!is_unlisted && !absent_paths.get_paths().contains(path)) continue;
     if (is_unlisted && equal_inode_paths.contains(path)) {
-      const auto [entry, is_new] = is_shared_by_directory.try_emplace(path.first.substr(0, path.first.rfind('/') + 1));
+      const auto [entry, is_new] = is_shared_by_directory.try_emplace(get_parent_directory(path.first));
       if (is_new) entry->second = may_share_directory(entry->first, fetch_peer_version);
       if (entry->second) continue;
     }
@@ -131,23 +219,6 @@ PeerComparison compare_with_peer(const AbsentPaths& absent_paths, std::span<cons
     }
     comparison.missing_paths.insert(path);
   }
-  for (const auto& [directory, volume] : response.value("distinct_directories", VolumesByPath())) {
-    const InputFile* file = find_first_file(files, directory.first);
-    if (file == nullptr || !is_mounted_below(volume, find_volume(directory.first))) continue;
-    if (!peer_versions.contains(file)) peer_versions[file] = fetch_peer_version(file->uri);
-    const std::string& peer_version = peer_versions[file];
-    if (peer_version.empty() || may_have_same_inode(peer_version, file->version)) continue;
-    // This worker's file may be a current copy.
-    if (has_same_size(peer_version, file->version) && !is_modified_later(peer_version, file->version)) continue;
-    // A link or an export can give both workers the same file, which a writer has replaced since it was pinned.
-    if (!is_same_version(find_path_version(file->uri), file->version)) continue;
-    comparison.error =
-        Error(ErrorKind::kRefused, fmt::format("cannot list input path {}: worker={} has mounted a volume there, with "
-                                               "another version of file {}; mount the "
-                                               "same files on every worker, or use local:// for copies",
-                                               quote_text(directory.first), peer.api_address, quote_text(file->uri)));
-    break;
-  }
   return comparison;
 }
 
@@ -163,6 +234,10 @@ PeerComparison compare_batch(const AbsentPaths& absent_paths, const AbsentPaths:
   for (bool has_io_error = false;;) {
     const nlohmann::json response = send_request(request);
     PeerComparison comparison = compare_with_peer(absent_paths, files, peer, response, fetch_version);
+    if (!comparison.error) {
+      comparison.error =
+          find_stale_copy_error(response.value("distinct_directories", VolumesByPath()), files, peer, send_request);
+    }
     comparison.has_io_error |= has_io_error;
     has_io_error = comparison.has_io_error;
     if (comparison.has_difference() || !response.contains("cursor")) return comparison;
@@ -185,6 +260,7 @@ nlohmann::json answer_mount_request(const nlohmann::json& request) {
     const FileOperationScope scope(path);
     return {{"version", find_path_version(path)}, {"volume", find_volume(path)}};
   }
+  if (request.contains("pinned_uris")) return {{"versions", find_file_versions(request.at("pinned_uris"))}};
   UnlistedEntries entries;
   if (request.contains("cursor")) entries.cursor = request.at("cursor").get<SelectedPath>();
   for (const auto& [directory, summary] : request.at("directories").get<DirectorySummaries>())
@@ -201,6 +277,7 @@ nlohmann::json answer_mount_request(const nlohmann::json& request) {
 
 std::vector<std::string> list_requested_paths(const nlohmann::json& request) {
   if (request.contains("pinned_uri")) return {request.at("pinned_uri").get<std::string>()};
+  if (request.contains("pinned_uris")) return request.at("pinned_uris");
   std::vector<std::string> paths;
   for (const SelectedPath& path : request.at("absent_paths").get<PathSet>()) paths.push_back(path.first);
   for (const auto& [directory, summary] : request.at("directories").get<DirectorySummaries>())
@@ -216,6 +293,7 @@ void check_absent_paths(const AbsentPaths& absent_paths, std::span<const InputFi
   constexpr int kMaxAttemptCount = 20;
   const Clock::time_point deadline = Clock::now() + timeout;
   std::map<Incarnation, PeerProgress> progress_by_peer;
+  std::set<std::string> incomplete_addresses;  // Includes the workers whose leases have expired meanwhile.
   PeerComparison total;
   std::mutex mutex;
   std::atomic<bool> has_difference = false;
@@ -251,12 +329,14 @@ void check_absent_paths(const AbsentPaths& absent_paths, std::span<const InputFi
       throw_missing_mount(std::move(total.missing_paths), files, worker_directory.get_identity());
     size_t answer_count = 1;
     bool has_awaited_peer = false;
-    std::vector<std::string> incomplete_addresses;
     for (const WorkerIdentity& peer : peers) {
       const PeerProgress& progress = progress_by_peer.at(peer.incarnation);
       answer_count += progress.has_answered ? 1 : 0;
-      if (progress.batch_count == batches.size()) continue;
-      incomplete_addresses.push_back(peer.api_address);
+      if (progress.batch_count == batches.size()) {
+        incomplete_addresses.erase(peer.api_address);
+        continue;
+      }
+      incomplete_addresses.insert(peer.api_address);
       // Without any of these signs, one unreachable worker would delay every job (journal/nested-mount.md).
       const bool is_awaited = progress.has_answered || progress.batch_count > 0 || !absent_paths.get_paths().empty();
       has_awaited_peer = has_awaited_peer || (is_awaited && Clock::now() <= progress.deadline);

@@ -37,7 +37,7 @@ std::vector<std::string> list_requested_paths(const nlohmann::json& request);
 //   kUnavailable: this worker now has it too.
 //   kRefused: the peer has another version of a listed file, so either view may be a stale copy.
 //   MissingMountError: otherwise.
-// Also throws kRefused if a peer has a later or other content of a listed file, on a mount that this worker lacks.
+// Also throws kRefused if a listed file was changed or deleted on a peer's mount that this worker lacks.
 void check_absent_paths(const AbsentPaths& absent_paths, std::span<const InputFile> files,
                         WorkerDirectory& worker_directory, std::chrono::milliseconds timeout,
                         const MountRequestSender& ask_peer);
