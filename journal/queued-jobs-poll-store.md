@@ -22,3 +22,7 @@ The tester's first script ends 31 jobs with this fix alone, and 33 with the [ret
 **Cost.** One protocol field. A job that is admitted while its snapshot is reused needs a second poll. A queued job whose cancellation reaches no
 proposer keeps its position until it is first, or its snapshot expires. All queued jobs of a failed worker still load a snapshot at once, and a job that
 waits for the memory of its file list still loads one for each attempt.
+
+**Code pages.** The tester's second script then peaked at 93 MiB of 96, and at 98 MiB with a longer load, of which 57 MiB were mapped files.
+Workers now [unmap code pages](s3-csv-inspection-memory.md) near limits of up to 128 MiB, instead of below 96, and the script peaks at 78 MiB.
+`test_backlog_on_s3_store_stays_within_low_memory_limit` took 104 MiB before both fixes, and takes 79. The time for mapping the pages again was not measured.

@@ -16,7 +16,7 @@
 Without them, a job still took 72 MiB of 64: on Linux 7.3 with ext4, 56 MiB were mapped from the program and its libraries.
 
 **Fix.** All such threads of a process share an eighth of the limit above 64 MiB. An inspection always has its calling thread, and starts
-others only while that memory has room. It never waits for them. Below 96 MiB, a worker within 16 MiB
+others only while that memory has room. It never waits for them. Up to 128 MiB, a worker within 16 MiB
 of its limit unmaps its code pages, of which about half are mapped again.
 
 **Tests.** `test_csv_job_stays_within_smallest_memory_limit` and `test_inventory_of_gzip_objects_stays_within_memory_limit` in

@@ -46,3 +46,20 @@ def test_job_starts_after_another_worker_cancels_its_predecessors(tmp_path):
             list(pool.map(lambda path: workers[1].request_document(path + "/cancel", {}), queued_paths[:-1]))
         workers[1].request_document(running_paths[0] + "/cancel", {})
         wait_until(lambda: workers[0].request_document(queued_paths[-1])["progress"]["epoch"], 30)
+
+
+def test_backlog_on_s3_store_stays_within_low_memory_limit(tmp_path):
+    with (
+        run_minio(tmp_path / "minio") as variables,
+        Deployment(tmp_path, f"s3://{BUCKET}/store", variables) as deployment,
+    ):
+        job = deployment.generate_job(row_count=20000, feature_count=6)
+        with deployment.start_checked_worker(96) as worker:
+
+            def submit_job(index):
+                submission = {"job": job, "request_id": f"job{index}"}
+                wait_until(lambda: worker.send_request("POST", "/v1/jobs", submission).status in (200, 201))
+
+            with ThreadPoolExecutor(16) as pool:
+                list(pool.map(submit_job, range(250)))
+            time.sleep(5)

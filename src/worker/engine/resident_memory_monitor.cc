@@ -12,7 +12,7 @@ namespace {
 // Covers what tasks allocate between two measurements.
 constexpr uint64_t kMaxHeadroomBytes = 48 * kMebibyte;
 // The kernel maps the neighbors of each used code page too, which can add up to 56 MiB. That fills the lowest limits.
-constexpr uint64_t kMaxLimitForCodeRelease = 96 * kMebibyte;
+constexpr uint64_t kMaxLimitForCodeRelease = 128 * kMebibyte;
 constexpr uint64_t kCodeReleaseHeadroomBytes = 16 * kMebibyte;
 
 // Returns the delay until the next call. Trimming locks one arena after the other, so it gets little of the time.
@@ -21,7 +21,7 @@ std::chrono::milliseconds limit_resident_memory(Cache& cache, uint64_t memory_li
   constexpr int kIntervalsPerDuration = 5;
   const double start_seconds = get_thread_cpu_seconds();
   trim_heap_near_limit(memory_limit);
-  if (memory_limit < kMaxLimitForCodeRelease && measure_resident_bytes() + kCodeReleaseHeadroomBytes > memory_limit)
+  if (memory_limit <= kMaxLimitForCodeRelease && measure_resident_bytes() + kCodeReleaseHeadroomBytes > memory_limit)
     release_code_pages();
   const uint64_t target_bytes = memory_limit - std::min(kMaxHeadroomBytes, memory_limit / 16 * 3);
   if (const uint64_t resident_bytes = measure_resident_bytes(); resident_bytes > target_bytes) {
