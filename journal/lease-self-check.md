@@ -41,4 +41,8 @@ takeover. The receiver proposes a plan without the members, and prefers itself. 
 
 **Tests.** The same, `test_jobs_leave_members_that_are_all_denied_their_records`, and `test_job_waits_for_only_holder_that_is_denied_its_record`.
 
-**Cost.** One message type. Such a member lists the leases about every two failure timeouts. New jobs still choose it, and each then waits for a takeover.
+**Regression**, found by an independent tester. If an outage of all workers ended just before the receiver's put, it evicted healthy members. The receiver
+now only reads the job's objects, puts and removes an empty object below `plans/`, and sends an offer. The member confirms it if an attempt that began after the offer fails
+too. Tests: `test_members_stay_after_store_outage_of_all_workers` and `test_job_leaves_member_that_is_denied_only_plans`.
+
+**Cost.** Three message types, and for each takeover one more snapshot, put, removal and failed attempt. Such a member lists the leases about every two failure timeouts. New jobs still choose it, and each then waits for a takeover.

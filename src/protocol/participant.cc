@@ -224,9 +224,13 @@ void Participant::handle_message(ReceivedMessage received) {
     if (!links_) state_.actions.emplace_back(ReleaseAdmission{});
   } else if (message.has_adoption_request()) {
     adopt_job();
-  } else if (message.has_takeover_request()) {
+  } else if (message.has_takeover_request() || message.has_takeover_confirmation()) {
     if (message.epoch() < state_.get_epoch()) return announce_plan(received.sender);
-    if (!links_ && !is_leaving_ && proposer_->is_idle()) proposer_->start_takeover(message.epoch());
+    if (links_ || is_leaving_ || !proposer_->is_idle()) return;
+    proposer_->start_takeover(message.epoch(),
+                              message.has_takeover_request() ? std::optional(received.sender) : std::nullopt);
+  } else if (message.has_takeover_offer()) {
+    if (links_ && message.epoch() == state_.get_epoch()) proposer_->handle_takeover_offer(received.sender);
   } else if (message.has_job_finished()) {
     finish_job();
   } else if (message.has_replan_request()) {
@@ -307,6 +311,8 @@ void Participant::handle_snapshot(const std::optional<StoreSnapshot>& snapshot) 
 
 void Participant::handle_plan_stored(const PlanPointer& winning_plan) {
   if (!winning_plan) return proposer_->handle_store_failure();
+  if (proposer_->is_takeover_probe() && winning_plan->get_epoch() == state_.get_epoch())
+    return proposer_->send_takeover_offer();
   const std::vector<WorkerIdentity> previous_members =
       links_ || proposer_->is_takeover() ? state_.plan->list_members() : std::vector<WorkerIdentity>();
   learn_plan(winning_plan);

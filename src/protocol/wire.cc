@@ -65,7 +65,7 @@ bool is_bulk_message(const wire::Message& message) {
 
 bool can_create_participant(const wire::Message& message) {
   return message.has_poll() || message.has_sync() || message.has_plan_announcement() ||
-         message.has_adoption_request() || message.has_takeover_request();
+         message.has_adoption_request() || message.has_takeover_request() || message.has_takeover_confirmation();
 }
 
 }  // namespace exactsplit

@@ -14,6 +14,7 @@ from support.program import wait_until
 from test_absent_input import pin_files
 
 RECORD_READS = "GET store/records/[0-9a-f]{24}"
+PLAN_KEYS = "store/jobs/[0-9a-f]{24}/.*plans/"
 
 
 def create_denying_handler(request_pattern):
@@ -140,3 +141,47 @@ def test_workers_are_unhealthy_only_while_all_are_denied_plans(tmp_path):
         wait_until(lambda: get_health_statuses() == {200})
         for job_path in job_paths:
             workers[0].wait_for_result(job_path)
+
+
+def test_members_stay_after_store_outage_of_all_workers(tmp_path):
+    outage_end = threading.Event()
+
+    # The outage ends with the first request of the worker outside the plan.
+    def serve_request(handler):
+        if handler.operation == "PUT" and re.match(PLAN_KEYS, handler.key):
+            if handler.headers["Host"].startswith("localhost"):
+                outage_end.set()
+            if not outage_end.is_set():
+                return handler.deny_request()
+        return handler.forward_request()
+
+    with (
+        run_fault_proxy(tmp_path) as proxy,
+        Deployment(tmp_path, f"s3://{BUCKET}/store", proxy.variables) as deployment,
+    ):
+        members = [deployment.start_worker("--failure-timeout", "1s") for _ in range(3)]
+        job_path = members[0].submit_job(deployment.generate_long_job(), worker_count=3)
+        members[0].wait_for_worker_count(job_path, 3)
+        launcher = ["env", f"AWS_ENDPOINT_URL=http://localhost:{proxy.server_port}"]
+        deployment.start_worker("--failure-timeout", "1s", launcher=launcher)
+        epoch = members[0].request_document(job_path)["progress"]["epoch"]
+        proxy.serve_request = serve_request
+        members.pop().process.kill()
+        outage_end.wait(30)
+        outage_end.set()
+        wait_until(lambda: any(f"epoch={epoch + 1} begins" in member.log_path.read_text() for member in members))
+
+
+def test_job_leaves_member_that_is_denied_only_plans(tmp_path):
+    with (
+        run_fault_proxy(tmp_path) as proxy,
+        Deployment(tmp_path, f"s3://{BUCKET}/store", get_client_variables(proxy.target_address)) as deployment,
+    ):
+        launcher = ["env", f"AWS_ENDPOINT_URL={proxy.variables['AWS_ENDPOINT_URL']}"]
+        members = [deployment.start_worker("--failure-timeout", "1s", launcher=launcher) for _ in range(2)]
+        job_path = members[0].submit_job(deployment.generate_long_job(), worker_count=2)
+        members[0].wait_for_worker_count(job_path, 2)
+        worker = deployment.start_worker("--failure-timeout", "1s")
+        proxy.serve_request = create_denying_handler(f"PUT {PLAN_KEYS}")
+        members.pop().process.kill()
+        wait_until(lambda: re.search(r"epoch=\d+ begins", worker.log_path.read_text()))

@@ -87,9 +87,30 @@ void Proposer::send_takeover_request(std::vector<WorkerIdentity> workers) {
   state_.actions.emplace_back(SendMessage{workers[index], std::move(request)});
 }
 
-void Proposer::start_takeover(uint64_t epoch) {
+void Proposer::start_takeover(uint64_t epoch, std::optional<WorkerIdentity> requester) {
   takeover_epoch_ = epoch;
+  takeover_requester_ = std::move(requester);
   schedule_proposal(0, ProposalPurpose::kRequired);
+}
+
+void Proposer::end_takeover() {
+  takeover_epoch_ = 0;
+  phase_ = Phase::kIdle;
+  blocker_ = {};
+}
+
+void Proposer::send_takeover_offer() {
+  wire::Message offer;
+  offer.set_epoch(state_.get_epoch());
+  offer.mutable_takeover_offer();
+  state_.actions.emplace_back(SendMessage{*takeover_requester_, std::move(offer)});
+  end_takeover();
+}
+
+void Proposer::handle_takeover_offer(const WorkerIdentity& sender) {
+  if (takeover_candidate_ || blocker_.kind != PlanBlocker::Kind::kStoreUnavailable) return;
+  takeover_candidate_ = sender;
+  offer_failure_count_ = failure_count_ + (phase_ == Phase::kScheduled ? 0 : 1);
 }
 
 void Proposer::advance_time() {
@@ -198,6 +219,11 @@ void Proposer::poll_workers(const StoreSnapshot& snapshot) {
   if (state_.plan) state_.memory_survey.record_plan(state_.plan->get_content());
   state_.memory_survey.record_pool_size(snapshot.leased_workers.size());
   if (snapshot.is_busy) return fail_attempt({PlanBlocker::Kind::kWorkersBusy});
+  if (is_takeover_probe()) {
+    phase_ = Phase::kStoring;
+    state_.actions.emplace_back(StorePlan{state_.plan});
+    return;
+  }
   if (snapshot.memory_refusal) {
     state_.memory_refusal = snapshot.memory_refusal;
     state_.memory_survey.record_refusal(*snapshot.memory_refusal);
@@ -477,6 +503,7 @@ void Proposer::finish_poll() {
     blocker_ = {};
     failure_count_ = 0;
     first_minority_time_.reset();
+    takeover_candidate_.reset();
   }
 }
 
@@ -556,11 +583,14 @@ void Proposer::restart_exhausted_selection() {
 
 void Proposer::fail_attempt(PlanBlocker blocker) {
   // The members ask every worker in turn, so retries would grow with the pool.
-  if (takeover_epoch_ != 0 && blocker.kind != PlanBlocker::Kind::kWorkersBusy) {
-    takeover_epoch_ = 0;
-    phase_ = Phase::kIdle;
-    blocker_ = {};
-    return;
+  if (takeover_epoch_ != 0 && blocker.kind != PlanBlocker::Kind::kWorkersBusy) return end_takeover();
+  if (blocker.kind != PlanBlocker::Kind::kStoreUnavailable) takeover_candidate_.reset();
+  if (takeover_candidate_ && failure_count_ >= offer_failure_count_) {
+    wire::Message confirmation;
+    confirmation.set_epoch(state_.get_epoch());
+    confirmation.mutable_takeover_confirmation();
+    state_.actions.emplace_back(
+        SendMessage{*std::exchange(takeover_candidate_, std::nullopt), std::move(confirmation)});
   }
   phase_ = is_required() ? Phase::kScheduled : Phase::kIdle;
   if (!is_required()) return;

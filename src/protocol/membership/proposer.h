@@ -58,7 +58,12 @@ class Proposer {
   // the leases succeed. Each call asks another one. The members may be denied objects that others can read.
   void request_takeover();
   // Proposes a plan without the members of `epoch`, despite their leases. Retries only while workers are busy.
-  void start_takeover(uint64_t epoch);
+  // With `requester`, it only probes its access to the plans, and then sends that member an offer.
+  void start_takeover(uint64_t epoch, std::optional<WorkerIdentity> requester);
+  [[nodiscard]] bool is_takeover_probe() const { return is_takeover() && takeover_requester_.has_value(); }
+  void send_takeover_offer();
+  // Confirms the offer if the next attempt fails for the store too. An outage of all workers would have ended by then.
+  void handle_takeover_offer(const WorkerIdentity& sender);
   [[nodiscard]] bool is_takeover() const { return takeover_epoch_ != 0 && takeover_epoch_ == state_.get_epoch(); }
 
   [[nodiscard]] bool is_loading_snapshot() const { return phase_ == Phase::kLoadingSnapshot; }
@@ -86,6 +91,7 @@ class Proposer {
 
   [[nodiscard]] std::vector<WorkerIdentity> select_new_workers(size_t member_count) const;
   void send_takeover_request(std::vector<WorkerIdentity> workers);
+  void end_takeover();
   [[nodiscard]] bool is_required() const { return purpose_ == ProposalPurpose::kRequired; }
   // Returns whether the last attempt has shown that the members alone cannot go on.
   [[nodiscard]] bool needs_other_workers() const {
@@ -155,6 +161,9 @@ class Proposer {
   std::optional<uint32_t> listed_failure_count_;  // failure_count_ at the last listing for a takeover.
   size_t takeover_request_count_ = 0;
   uint64_t takeover_epoch_ = 0;
+  std::optional<WorkerIdentity> takeover_requester_;
+  std::optional<WorkerIdentity> takeover_candidate_;  // The sender of an unconfirmed offer.
+  uint32_t offer_failure_count_ = 0;                  // failure_count_ at that offer, including a running attempt.
   PlanBlocker blocker_;
   StoreSnapshot snapshot_;
   Seconds snapshot_time_ = 0;     // When snapshot_ was loaded.

@@ -476,7 +476,10 @@ void JobHost::perform_action(const ListWorkers& /*action*/) {
 
 void JobHost::perform_action(const StorePlan& action) {
   call_store(
-      [action, &job_store = resources_.services.job_store](JobLoader& loader) -> Reply {
+      [action, is_probe = participant_.get_proposer().is_takeover_probe(),
+       &job_store = resources_.services.job_store](JobLoader& loader) -> Reply {
+        // The put of an existing plan only reads.
+        if (is_probe) loader.get_recovery_store().probe_plan_write();
         const PlanPointer plan = loader.store_plan(action.plan);
         // A cancellation by release 0.4 does not abort the output, and reaches only the members of a stored plan.
         if (plan->get_epoch() == 1 && loader.load_record()->kind == "apply" &&

@@ -68,6 +68,12 @@ PlanPointer RecoveryStore::store_plan(const PlanPointer& plan, bool needs_barrie
   throw_internal("cannot store the plan of epoch={}: {} keys hold unusable plans", plan->get_epoch(), kMaxKeysPerEpoch);
 }
 
+void RecoveryStore::probe_plan_write() const {
+  const std::string key = append_number(prefix_ + "plans/", 0);
+  store_.put_without_barrier(key, "");
+  store_.remove(key);
+}
+
 // A decision's meaning depends on the record, the inventory, the release and the cluster shape that step layouts use.
 // A restart discards all decisions.
 std::string format_lineage(const Plan& plan) {
