@@ -6,7 +6,9 @@
 
 **Cause.** Those two keys identify the jobs of `verify`, so both jobs had the same rank, and the newer one won.
 
-**Fix.** If all jobs have both keys, the oldest is selected, because a rerun follows its original. One whose input still exists comes first, which a tester of
-this fix found missing (`export_selects_job_with_deleted_input`).
+**Fix.** `verify` marks its jobs by a prefix of the request id. The two keys still identify those of earlier releases.
+
+**What failed.** Selecting the oldest job that has both keys. A tester found that its input may be deleted (`export_selects_job_with_deleted_input`),
+and CI that a later training job on other files was passed over.
 
 **Test.** `test_bundle_ignores_job_of_verify_if_training_job_names_inventory_and_reader_version`.

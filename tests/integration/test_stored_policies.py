@@ -213,6 +213,11 @@ def test_bundle_ignores_job_of_verify_if_training_job_names_inventory_and_reader
     deployment.read_output("verify", bundle_path, "--input", archive_path, "--cluster", worker.address)
     deployment.read_output(*export_arguments)
     assert bundle_path.read_bytes() == bundle
+    job["input"] = {"paths": [str(archive_path)], "reader_version": 4, "expected_row_count": 6000}
+    job["input"]["inventory"] = worker.request_document("/v1/inventories", {"job": job})["digest"]
+    assert worker.run_job(job) == policy_path.read_bytes()
+    deployment.read_output(*export_arguments)
+    assert bundle_path.read_bytes() != bundle  # That of the newer job.
     shutil.rmtree(data_path)
     deployment.read_output(*export_arguments)
     deployment.read_output("verify", bundle_path, "--cluster", worker.address)

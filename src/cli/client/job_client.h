@@ -9,11 +9,15 @@
 
 namespace exactsplit {
 
+// Begins the request id of each job that `verify` submits.
+inline constexpr std::string_view kRerunRequestPrefix = "exactsplit-verify-";
+
 struct JobRequest {
   std::string kind = "train";
   nlohmann::json job;  // From load_job_file.
   nlohmann::json parameters = nlohmann::json::object();
   std::string request_id;  // Empty: a random one.
+  std::string_view random_id_prefix;
 };
 
 // Returns "/v1/jobs/JOB_ID" followed by `suffix`. Throws kRefused for a malformed id.

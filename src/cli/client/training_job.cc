@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <set>
+#include <tuple>
 
 #include "cli/client/job_client.h"
 #include "common/hash.h"
@@ -60,7 +61,8 @@ std::vector<Json> list_jobs_of_policy(ClusterClient& client, const Policy& polic
   return statuses;
 }
 
-// `verify` cites an inventory and names its reader version. Few other jobs do both.
+// `verify` cites an inventory and names its reader version, which few other jobs do. Up to release 0.4.1, nothing else
+// marks its jobs.
 bool is_rerun_input(const Json& input) { return input.contains("inventory") && input.contains("reader_version"); }
 
 // A URI or a pattern does not count as deleted.
@@ -109,18 +111,16 @@ Json get_job_of_policy(ClusterClient& client, const Policy& policy) {
     throw_refused("cannot find a job with policy digest={} in the store; give the --store or --cluster that ran it",
                   compute_sha256(encode_policy(policy)));
   }
-  std::vector<std::pair<bool, bool>> ranks;
+  using Rank = std::tuple<bool, bool, bool>;
+  std::vector<Rank> ranks;
   for (const Json& status : statuses) {
     const Json input = fetch_job_input(client, status);
     const std::vector<std::string> paths = input.value("paths", std::vector<std::string>());
-    ranks.emplace_back(is_rerun_input(input), std::ranges::any_of(paths, is_deleted_path));
-    if (ranks.back() == std::pair(false, false)) break;
+    ranks.emplace_back(status.value("request_id", "").starts_with(kRerunRequestPrefix), is_rerun_input(input),
+                       std::ranges::any_of(paths, is_deleted_path));
+    if (ranks.back() == Rank()) break;
   }
-  const std::pair<bool, bool> best_rank = std::ranges::min(ranks);
-  // If all jobs resemble those of `verify`, an original precedes its reruns.
-  const auto rank = best_rank.first ? std::prev(std::find(ranks.rbegin(), ranks.rend(), best_rank).base())
-                                    : std::ranges::find(ranks, best_rank);
-  return statuses[rank - ranks.begin()];
+  return statuses[std::ranges::min_element(ranks) - ranks.begin()];
 }
 
 bool shares_training_file(ClusterClient& client, const Json& status, const Policy& policy) {

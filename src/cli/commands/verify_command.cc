@@ -141,7 +141,8 @@ nlohmann::json rerun_job(ClusterClient& client, const OutcomeSummary& original, 
   reader_version = std::min(reader_version.get<uint32_t>(), parse_job(original.job_document).input.reader_version);
   // The cited inventory has the offsets now.
   if (submitted_job.at("input").contains("csv")) submitted_job.at("input").at("csv").erase("pinned_layouts");
-  const std::string job_id = submit_job(client, {.job = submitted_job}).at("id");
+  const std::string job_id =
+      submit_job(client, {.job = submitted_job, .random_id_prefix = kRerunRequestPrefix}).at("id");
   try {
     return wait_for_job(client, job_id);
   } catch (const Error& error) {
