@@ -59,12 +59,17 @@ bool is_sortable_date(std::string_view text) {
   return matches_pattern(text, pattern);
 }
 
-std::string get_name_word_pattern() { return R"([a-z]{3}|h[12](?:\D|$)|^fy ?\d{4}$)"; }
+// Any other word may be a month, a weekday or a zone in some language.
+std::string get_name_word_pattern() {
+  return "(?:^|[^a-z])(?:spring|summer|autumn|fall|winter|black[-_ ]?friday|cyber[-_ ]?monday|christmas|easter|holiday"
+         "|campaign|promo|promotion|sale|offer|marketing|mailer|newsletter|launch|pilot|test|legacy)s?(?:[^a-z]|$)"
+         R"(|^(?:\d{4}[- ]?h[12]|h[12][- ]?\d{4}|fy ?\d{4})$)";
+}
 
 // The repetitions are bounded, which bounds the recursion of std::regex.
 std::string get_date_part_pattern() {
   // English, German, Dutch, Scandinavian, French, Spanish, Italian, Portuguese, Polish, Turkish and Indonesian months.
-  // '*' is a letter with a diacritic, which is a character for RE2 and two bytes for std::regex.
+  // '*' is a letter with a diacritic, which may be a combining character.
   constexpr std::string_view kPeriodNames =
       "jan(?:v|uar[iy]?|vier|eiro)?|j*n(?:ner)?|ene(?:ro)?|gen(?:naio)?|sty(?:cze*)?|ocak"
       "|feb(?:r|ruar[iy]?|rero|braio)?|f(?:e|*)v(?:r|rier|ereiro)?|luty?|*ubat"
@@ -79,8 +84,7 @@ std::string get_date_part_pattern() {
   return fmt::format(
       R"(\d{{8}}|{year}{month}|\d{gap}\d\d?{gap}\d|\d:\d\d|{year}[-/.]{month}(?:\D|$)|(?:^|\D){month}[-/.]{year})"
       R"(|(?:^|[ ,])\d\d?(?:\.|st|nd|rd|th|er)?[-/ ]?{preposition}[^0-9 ]{{3,24}}[-/ ]{preposition}{year})"
-      R"(|^(?:[a-z]{{3,12}}\.?, )?(?:{period})(?:{gap})?{preposition}\d)"
-      R"(|^\d{{1,4}}(?:{gap})?(?:{period})(?:{gap})?\d{{0,4}}$)",
+      R"(|(?:^|[^a-z])(?:{period})(?:{gap})?{preposition}\d|\d(?:{gap})?(?:{period})(?:[^a-z]|$))",
       fmt::arg("year", R"((?:19|20)\d\d)"), fmt::arg("month", "(?:0[1-9]|1[0-2])"), fmt::arg("gap", "[^0-9a-z]{1,4}"),
       fmt::arg("preposition", "(?:of |del? )?"), fmt::arg("period", period));
 }
@@ -88,8 +92,10 @@ std::string get_date_part_pattern() {
 bool is_name_with_number(std::string_view text) {
   static const std::regex word_pattern(get_name_word_pattern(), std::regex::icase);
   static const std::regex date_part_pattern(get_date_part_pattern(), std::regex::icase);
-  return std::regex_search(text.begin(), text.end(), word_pattern) &&
-         !std::regex_search(text.begin(), text.end(), date_part_pattern);
+  // Without UTF-8 continuation bytes, std::regex counts characters, as RE2 does in exported SQL.
+  std::string leading_bytes(text);
+  std::erase_if(leading_bytes, [](unsigned char byte) { return byte >= 0x80 && byte < 0xC0; });
+  return std::regex_search(leading_bytes, word_pattern) && !std::regex_search(leading_bytes, date_part_pattern);
 }
 
 std::string_view get_year_separator(std::string_view sortable_date) {
