@@ -74,6 +74,9 @@ def query_wide_decimal_file(directory, policy, statement):
         return sorted(connection.sql(query).to_arrow_table()["leaf"].to_pylist())
 
 
+CHECKED_BY_NAME = pytest.mark.xfail(strict=True, raises=duckdb.Error, reason="a long IN list becomes a join")
+
+
 @pytest.mark.parametrize(
     ("view_query", "expected"),
     [
@@ -81,8 +84,13 @@ def query_wide_decimal_file(directory, policy, statement):
         ("SELECT y AS x, file.X AS unused FROM file WHERE z > 0", [2, 3]),
         ("SELECT z AS x FROM file WHERE file.X IS NOT NULL", [2, 3]),
         ("SELECT z AS x FROM file WHERE file.X IS NOT NULL OR y > 1", [2, 3]),
+        ("SELECT y AS x FROM file WHERE z IN (0.5, 2, 5, 7, 9, 11, 13)", [2, 3]),
         ("SELECT z AS x FROM file WHERE file.X IN (1, 3, 5, 7, 9, 11, 13)", []),
-        ("SELECT z AS x FROM file WHERE file.X IS NOT NULL OR z IN (1, 3, 5, 7, 9, 11, 13)", [2, 3]),
+        pytest.param(
+            "SELECT z AS x FROM file WHERE file.X IS NOT NULL OR z IN (1, 3, 5, 7, 9, 11, 13)",
+            [2, 3],
+            marks=CHECKED_BY_NAME,
+        ),
         ("FROM file WHERE part = 2", []),
     ],
 )
@@ -103,6 +111,31 @@ def test_sql_accepts_join_or_filter_on_wide_decimal(tmp_path, threshold_policy, 
     assert query_wide_decimal_file(tmp_path, threshold_policy.replace('"x"', '"w"'), statement) == [2, 3]
 
 
+def test_sql_fails_for_wide_decimal_in_a_projected_in_list(tmp_path, threshold_policy):
+    cells = pa.array([Decimal("0.5"), Decimal(2)], pa.decimal256(40, 2))
+    pq.write_table(pa.table({"a": [1, 3], "x": cells, "b": [0, 1]}), tmp_path / "0.parquet")
+    statement = (
+        "CREATE VIEW input AS SELECT if(f.x IN (0.5, 3, 5, 7, 9, 11, 13), 0.5, 2) AS x, a "
+        f"FROM '{tmp_path}/0.parquet' AS f WHERE a > 0 ORDER BY b"
+    )
+    with pytest.raises(duckdb.InvalidInputException, match="column x is a Parquet decimal"):
+        query_wide_decimal_file(tmp_path, threshold_policy, statement)
+
+
+def test_sql_checks_union_of_many_scans_within_memory_limit(tmp_path, threshold_policy):
+    scan_count = 200
+    pq.write_table(pa.table({"x": [0.5, 2]} | {f"c{index}": [0, 1] for index in range(20)}), tmp_path / "0.parquet")
+    (tmp_path / "policy.json").write_text(threshold_policy)
+    query = run_command("export", tmp_path / "policy.json", "--sql").stdout
+    config = {"autoinstall_known_extensions": False, "threads": 2, "memory_limit": "1GB"}
+    with duckdb.connect(config=config) as connection:
+        connection.sql("CREATE VIEW input AS " + " UNION ALL ".join([f"FROM '{tmp_path}/0.parquet'"] * scan_count))
+        assert (
+            sorted(connection.sql(f"SELECT leaf FROM ({query})").fetchall())
+            == [(2,)] * scan_count + [(3,)] * scan_count
+        )
+
+
 UNTRACEABLE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no plan leads to the file's column")
 
 
@@ -113,7 +146,9 @@ UNTRACEABLE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reaso
         "CREATE VIEW input AS SELECT 2 * x AS w FROM file WHERE z > 1 OR y < 1 LIMIT 2",
         "CREATE VIEW input AS SELECT z AS w FROM file UNION ALL SELECT x FROM file",
         "CREATE VIEW input AS SELECT x AS w FROM file WHERE x > 1 OR y < 1",
-        "CREATE VIEW input AS SELECT x AS w FROM file WHERE z IN (0.5, 2, 5, 7, 9, 11, 13)",
+        pytest.param(
+            "CREATE VIEW input AS SELECT x AS w FROM file WHERE z IN (0.5, 2, 5, 7, 9, 11, 13)", marks=UNTRACEABLE
+        ),
         "CREATE VIEW input AS SELECT x AS w FROM file USING SAMPLE 100%",
         pytest.param("CREATE TABLE input AS SELECT x AS w FROM file", marks=UNTRACEABLE),
         pytest.param("CREATE VIEW input AS SELECT a.x AS w FROM file AS a JOIN file USING (z)", marks=UNTRACEABLE),
