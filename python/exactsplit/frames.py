@@ -2,6 +2,7 @@
 
 import contextlib
 import numbers
+import re
 from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -15,10 +16,13 @@ import pyarrow as pa
 import pyarrow.parquet
 
 from .errors import RefusedError
-from .intervals import Column, has_intervals, match_document_spellings
+from .intervals import Column, has_intervals, iterate_categories, match_document_spellings
 from .jobs import get_settings
 
 FILE_ROW_COUNT = 250_000
+# As in src/model/category_spelling.cc.
+VERSION_COLUMN_PATTERN = re.compile("((^|[^A-Za-z])(version|ver|release|VERSION|VER|RELEASE)|Version|Release)$")
+SIGNIFICANT_ZERO_PATTERN = re.compile(r"[0-9]+\.[0-9]*[1-9]0+")
 
 
 def convert_frame(
@@ -46,6 +50,8 @@ def convert_frame(
             values = _convert_column(_replace_mixed_booleans(column) if name in indicator_names else column)
         except (pa.ArrowException, TypeError, ValueError) as error:
             raise RefusedError(f"cannot convert column {name!r} of the DataFrame: {error}") from error
+        if not has_distinct_spellings and pa.types.is_large_string(values.type) and VERSION_COLUMN_PATTERN.search(name):
+            _check_float_versions(column, name, documents)
         if has_intervals(column):
             values = match_document_spellings(values, name, documents, has_distinct_spellings=has_distinct_spellings)
         columns[name] = values.cast(pa.int8()) if name in indicator_names and values.type == pa.bool_() else values
@@ -91,6 +97,22 @@ def _list_indicator_columns(settings: Mapping[str, Any]) -> list[str]:
         case {"column": name, "values": list(values)}:
             declarations.append((name, values))
     return [name for name, values in declarations if {str(value).removesuffix(".0") for value in values} == {"0", "1"}]
+
+
+def _check_float_versions(column: pd.Series, name: str, documents: Sequence[Mapping[str, Any]]) -> None:
+    """The program refuses the float 1.1 for a split on the version 1.10, but gets mixed objects as text."""
+    categories = {
+        float(category): category
+        for document in documents
+        for category in iterate_categories(document.get("nodes"), name)
+        if SIGNIFICANT_ZERO_PATTERN.fullmatch(category)
+    }
+    for value in column.unique() if categories else []:
+        if isinstance(value, float) and value in categories:
+            raise RefusedError(
+                f"column {name!r} of the DataFrame has the float {value} among other objects, but the policy spells "
+                f'its category "{categories[value]}"; read the column as strings, or pass --distinct-spellings'
+            )
 
 
 def _replace_mixed_booleans(column: pd.Series) -> pd.Series:

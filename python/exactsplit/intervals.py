@@ -43,12 +43,12 @@ def match_document_spellings(
     has_split = is_feature = False
     declared_texts = []
     for document in documents:
-        categories = set(_iterate_categories(document.get("nodes"), column_name))
+        categories = set(iterate_categories(document.get("nodes"), column_name))
         has_split |= bool(categories)
         if "nodes" not in document:
             feature_names = iterate_column_names(document.get("features"), "features")
             is_feature |= column_name in feature_names and not _has_earlier_reader(document)
-            categories = set(_iterate_categories(document, column_name))
+            categories = set(iterate_categories(document, column_name))
         elif not has_distinct_spellings:
             categories = set()
         declared_texts.append(_group_spellings({*categories, *_iterate_declared_texts(document, column_name)}))
@@ -99,7 +99,7 @@ def _shorten_bounds(text: str) -> str:
     return re.sub(WHOLE_BOUND_PATTERN, r"\1", text) if INTERVAL_PATTERN.fullmatch(text) else text
 
 
-def _iterate_categories(value: object, column_name: str) -> Iterator[str]:
+def iterate_categories(value: object, column_name: str) -> Iterator[str]:
     for member in _iterate_objects(value):
         if member.get("feature") == column_name and isinstance(member.get("category"), str):
             yield member["category"]

@@ -57,6 +57,22 @@ def test_column_types_give_policy_and_evaluation_of_plain_types(data, policy, na
     pd.testing.assert_frame_equal(leaves.loc[:, :"positive_rate"], policy.leaves.loc[:, :"positive_rate"])
 
 
+@pytest.mark.parametrize("column_type", [object, "category"])
+def test_refuses_float_among_strings_that_may_be_a_version_with_final_zeros(column_type):
+    rows = pd.DataFrame({"app_version": ["1.8", "1.10", "1.9"] * 20, "y": [0, 1, 0] * 20})
+    job = {"label": {"column": "y"}, "features": ["app_version"], "categorical": ["app_version"]}
+    policy = run_local_job(job | {"tree": {"min_leaf_rows": 1}}, rows, program=PROGRAM, options=OPTIONS).policy
+
+    def list_leaves(cells, *options):
+        batch = pd.DataFrame({"app_version": cells}, dtype=column_type)
+        return compute_decisions(policy, batch, *options).leaf.tolist()
+
+    assert list_leaves(["1.10", "1.1", 1.9]) == [2, 3, 3]
+    assert list_leaves(["1.10", "2.0.1", 1.1], "--distinct-spellings") == [2, 3, 3]
+    with pytest.raises(RefusedError, match=r'float 1\.1 .* spells its category "1\.10"'):
+        list_leaves(["1.10", "2.0.1", 1.1])
+
+
 @pytest.mark.parametrize("column_type", ["category", "interval", object])
 def test_intervals_are_categories_with_their_text(data, column_type):
     intervals = pd.cut(data.x, [-9.5, 0, 9.5])
