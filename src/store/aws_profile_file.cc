@@ -56,6 +56,7 @@ AwsProfileFile::AwsProfileFile(bool is_config_file)
   std::string section;
   std::string parent_name;  // Of the setting without a value under which further indented lines are nested.
   size_t parent_indent = 0;
+  bool has_indented_setting = false;  // Under parent_name. An unindented line then replaces no nested value.
   for (std::string line; std::getline(file, line);) {
     const size_t indent = line.find_first_not_of(" \t");
     line = trim_whitespace(remove_comment(line));
@@ -71,14 +72,21 @@ AwsProfileFile::AwsProfileFile(bool is_config_file)
       const bool is_services_section = section.starts_with("services ");
       if (is_services_section && (value.starts_with('#') || value.starts_with(';'))) value.clear();
       const bool is_indented = indent > parent_indent;
-      const bool is_nested = is_services_section ? !value.empty() || is_scalar_setting(name) : is_indented;
+      // An indented line without a value is a setting, such as signature_version, or a service, such as s3.
+      const bool is_setting =
+          !value.empty() || is_scalar_setting(name) || (is_indented && name.find('_') != std::string::npos);
+      const bool is_nested = is_services_section ? is_setting : is_indented;
       if (!parent_name.empty() && is_nested) {
-        if (!is_indented && !get_section_value(section, fmt::format("{}.{}", parent_name, name)).empty()) continue;
+        has_indented_setting |= is_indented;
+        if (!is_indented && has_indented_setting &&
+            !get_section_value(section, fmt::format("{}.{}", parent_name, name)).empty())
+          continue;
         if ((parent_name == "s3" || parent_name == "s3api") && !value.empty()) values_[{section, name}] = value;
         name = fmt::format("{}.{}", parent_name, name);
       } else {
         parent_name = value.empty() && !is_scalar_setting(name) ? name : "";
         parent_indent = indent;
+        has_indented_setting = false;
       }
       values_[{section, name}] = std::move(value);
     }
