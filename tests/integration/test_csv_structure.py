@@ -89,6 +89,12 @@ def test_row_may_equal_header_whose_text_is_a_value(cluster, tmp_path, text):
     assert json.loads(cluster.compute_policy(job_path))["row_count"] == 3
 
 
+def test_row_may_differ_from_numeric_header_only_in_case(cluster, tmp_path):
+    job_path = write_label_job(tmp_path, "id,0\nUS,1\nID,0\nFR,1\n")
+    job_path.write_text(json.dumps(json.loads(job_path.read_text()) | {"label": {"column": "0"}}))
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 3
+
+
 def format_checkbox_table(null_text=""):
     choices = itertools.product(*([name, null_text] for name in ("Email", "SMS", "Phone", "Post")))
     rows = [[f"L{index}", *cells, "yes" if index % 3 else "no"] for index, cells in enumerate(choices)]

@@ -57,7 +57,10 @@ bool holds_rows(const CsvTokenizer& tokenizer, size_t field_index, const CsvDial
 }  // namespace
 
 HeaderMatcher::HeaderMatcher(std::span<const std::string> names, const CsvContent& content, const CsvLayout& layout)
-    : content_(content), dialect_(layout.dialect), data_offset_(layout.header_offset + layout.header_size) {
+    : content_(content),
+      dialect_(layout.dialect),
+      data_offset_(layout.header_offset + layout.header_size),
+      original_names_(names.begin(), names.end()) {
   std::set<std::string> distinct_names;
   for (const std::string& name : names) {
     column_names_.push_back(convert_to_lower_case(name));
@@ -147,7 +150,7 @@ std::map<std::string, size_t> HeaderMatcher::match_names(const CsvTokenizer& tok
 bool HeaderMatcher::repeats_numeric_header(const CsvTokenizer& tokenizer) const {
   if (text_name_count_ != 1 || names_.size() == 1 || tokenizer.get_field_count() != column_names_.size()) return false;
   for (size_t index = 0; index < column_names_.size(); ++index) {
-    if (convert_to_lower_case(tokenizer.get_field_text(index)) != column_names_[index]) return false;
+    if (tokenizer.get_field_text(index) != original_names_[index]) return false;
   }
   return true;
 }

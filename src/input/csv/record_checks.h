@@ -44,7 +44,7 @@ class HeaderMatcher {
   // A name may instead be in its own column if that sample has at most one value. If none needs that exception, it
   // also suffices that the samples of all other fields are full.
   [[nodiscard]] bool has_sampled_values(const CsvTokenizer& tokenizer, std::span<const ColumnSample> samples) const;
-  // Returns whether the last record equals the header, and all names but one are numbers.
+  // Returns whether the last record equals the header, also in case, and all names but one are numbers.
   [[nodiscard]] bool repeats_numeric_header(const CsvTokenizer& tokenizer) const;
   // Returns the first field index of each name in the last record, or fewer than min_match_count_ if it is no header.
   [[nodiscard]] std::map<std::string, size_t> match_names(const CsvTokenizer& tokenizer) const;
@@ -52,6 +52,7 @@ class HeaderMatcher {
   const CsvContent& content_;
   CsvDialect dialect_;
   uint64_t data_offset_;
+  std::vector<std::string> original_names_;
   std::vector<std::string> column_names_;  // In lower case.
   std::vector<std::string> names_;         // Distinct, in lower case and sorted.
   std::bitset<256> first_characters_;
