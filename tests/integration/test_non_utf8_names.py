@@ -1,10 +1,11 @@
-"""An unused column whose name is not UTF-8 changes no result."""
+"""An unused column whose name is not UTF-8 changes no result, and an option that names it is refused."""
 
 import json
+import os
 
 import pyarrow.parquet as pq
 import pytest
-from support.jobs import create_job, create_table
+from support.jobs import create_job, create_table, write_job
 from support.program import run_command
 
 
@@ -27,3 +28,13 @@ def test_commands_ignore_partition_name_that_is_not_utf8(cluster, tmp_path, text
     assert sorted(json.loads(process.stdout)["features"]) == ["channel", "x"]
     run_command("export", policy_path, "--bundle", "--output", bundle_path, *cluster.arguments)
     run_command("verify", bundle_path, "--input", input_directory, *cluster.arguments)
+
+
+@pytest.mark.parametrize("option", ["--key", "--group", "--exclude", "--filter"])
+def test_refuses_option_value_that_is_not_utf8(cluster, tmp_path, option):
+    job_path, policy_path = write_job(tmp_path, create_job(), [create_table()]), tmp_path / "policy.json"
+    policy_path.write_text(cluster.compute_policy(job_path))
+    command = ["apply", "--output", tmp_path / "output"] if option == "--key" else ["evaluate"]
+    arguments = [policy_path, "--job", job_path, option, os.fsdecode(b"gr\xf6\xdfe==1"), *cluster.arguments]
+    message = run_command(*command, *arguments, exit_code=2).stderr
+    assert rf'invalid {option} "gr\xf6\xdfe==1": the value is not UTF-8' in message

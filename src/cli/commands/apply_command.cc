@@ -24,6 +24,7 @@ struct ApplyOptions : PolicyJobOptions {
 void apply_policy(const ApplyOptions& options) {
   if (options.keys.empty()) throw_refused("--key is required: name a column that identifies the rows");
   if (options.output.empty()) throw_refused("--output is empty: name a new directory");
+  check_utf8_values("--key", options.keys);
   PolicyJob job = options.load_job("apply", options.keys);
   options.training_filter.check_choice(job.training_conditions);
   const std::string output =

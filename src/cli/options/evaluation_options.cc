@@ -34,6 +34,7 @@ void BalanceCheckOption::add_option(CommandLine command) {
 }
 
 void BalanceCheckOption::update_request(const Policy& policy, JobRequest& request) const {
+  check_utf8_values("--exclude", excluded_columns);
   if (has_independent_rows) request.parameters["independent_rows"] = true;
   if (!excluded_columns.empty())
     request.parameters["excluded_columns"] = std::set(excluded_columns.begin(), excluded_columns.end());
@@ -67,6 +68,7 @@ void EvaluationOptions::add_options(CommandLine command) {
 }
 
 PolicyJob EvaluationOptions::load_job() const {
+  check_utf8_values("--group", group_columns);
   PolicyJob job = policy_job.load_job("evaluate", group_columns);
   if (!job.training_conditions.empty() && !policy_job.training_filter.reuses_filter) {
     fmt::println(stderr, "note: the policy's filter keeps only rows with {}; override it with --filter or --no-filter",

@@ -40,6 +40,17 @@ nlohmann::json parse_condition(std::string_view text) {
 
 }  // namespace
 
+void check_utf8_values(std::string_view option_name, const std::vector<std::string>& values) {
+  for (const std::string& value : values) {
+    // is_valid_utf8 would link Arrow into the client program.
+    try {
+      static_cast<void>(nlohmann::json(value).dump());
+    } catch (const nlohmann::json::type_error&) {
+      throw_refused("invalid {} {:?}: the value is not UTF-8", option_name, value);
+    }
+  }
+}
+
 void InputOptions::add_options(CommandLine command) {
   command.add_repeated_option("INPUT,--input", paths, "Data files, directories or URIs");
   command.add_option("--job", job_path,
@@ -71,6 +82,7 @@ nlohmann::json InputOptions::build_input(const nlohmann::json& default_input) co
     for (const char* key : {"expected_row_count", "inventory"}) input.erase(key);
   }
   if (!csv_options.empty()) input["csv"] = parse_strict_json(csv_options, "--csv");
+  check_utf8_values("--filter", conditions);
   if (!conditions.empty()) input.erase("filter");
   for (const std::string& condition : conditions) input["filter"].push_back(parse_condition(condition));
   return resolve_input_paths(job, paths.empty() ? job_path.parent_path() : "").at("input");

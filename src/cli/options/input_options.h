@@ -3,11 +3,15 @@
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cli/command_line.h"
 
 namespace exactsplit {
+
+// Throws kRefused if one of the `values` of `option_name` is not UTF-8, which a job's JSON requires.
+void check_utf8_values(std::string_view option_name, const std::vector<std::string>& values);
 
 // The arguments that select the rows of a command that needs no complete job file.
 struct InputOptions {
