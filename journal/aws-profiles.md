@@ -39,3 +39,6 @@ An independent tester of the connectors found that an `endpoint_url` under `s3 =
 
 An independent tester found that a `services` section then lost an endpoint that was indented correctly (`aws_services_indentation_ignored`). An unindented line no longer replaces
 a nested value, an empty `addressing_style` nests nothing, and `sts =# comment` starts a service. The same test covers them.
+
+A tester of that fix found the endpoint lost after another empty setting, and the first of two unindented ones used (`aws_services_endpoint_lost`). An indented name with `_`
+now starts no service, and an unindented line is skipped only after an indented one. The same test covers them.

@@ -35,3 +35,7 @@ Release 0.4.1 refused both.
 **Open.** A split on `1.1` takes the float 1.1 that was `1.10`, as in 0.4.1: that batch equals one of version 1.1. If training had the floats, the split misses the text `1.10`,
 which 0.4.1 refused. That split equals one that was trained on the texts `1.1` and `1.10`, so a refusal would hit those again. Only the manifest could tell, and SQL has none.
 `test_split_on_shorter_version_routes_converted_version` is expected to fail for both. Floats that were written to CSV are text again, so only the check for an absent category covers them.
+
+An independent tester found that `pd.read_csv` can give a column of both floats and strings, which the Python client writes as text (`mixed_version_column_misrouted`).
+The client now refuses a float in it that equals a split's version with final zeros, even in a row that would not reach the split. Training on such a column is not checked.
+Test: `test_refuses_float_among_strings_that_may_be_a_version_with_final_zeros`.

@@ -10,6 +10,8 @@ which failed likewise.
 **Fix.** The input's schema and the job of `verify` omit such a column, which no job can name. Latin-1 in a Parquet column's name, a partition value, a Parquet string or a CSV cell
 gave no internal error in `init`, `run`, `evaluate`, `report`, `apply`, `diff`, `export`, `verify` or `inventory`.
 
+Another tester found that such a name in `--key`, `--group`, `--exclude` or `--filter` still gave that exception and exit code 1. These options now refuse it.
+
 **Test.** `tests/integration/test_non_utf8_names.py`.
 
 **Cost.** `init` does not draft such a column, and `evaluate` does not check it.

@@ -40,6 +40,7 @@ A tester of that fix found such rows still refused if a state is missing or rare
 
 The tester of the connectors also found the repeated header `loan_id,0,1` decided as a row, because it has only one name that is no number (`repeated_numeric_header_is_row`).
 Such a record is now refused if it equals the header, unless other rows have that name as a value. A header of only numbers equals a row. Test: `-k numeric_names`.
+The comparison includes case, because another tester found the row `ID,0` refused under `id,0` (`numeric_header_refuses_valid_row`). Test: `-k only_in_case`.
 
 **Limit.** A header that shares at most half of its names with the first equals a row of text.
 

@@ -20,8 +20,11 @@ where byte order and time give different answers. Periods are [refused by type](
 
 **Cause.** Any text with a year or five digits counted as a date.
 
-**Fix.** A text with a word is a name, unless a part of it is a date. The job and SQL share both regular expressions. The reference compares such texts as bytes, and needed no change.
+**Fix.** A text with a listed word, such as `sale` or a season, is a name, unless a part of it is a date. The job and SQL share both regular expressions. The reference compares such texts as bytes, and needed no change.
 
 **Test.** `test_name_with_a_year_differs_from_a_date` and `test_refuses_date_with_words_in_another_notation`, whose cells `test_sql_filters.py` uses too.
 
-**Cost.** A month without a day in an unlisted language, such as `toukokuu 2024`, counts as a name, as in 0.4.1. A name without three ASCII letters in a row is still refused.
+**Regression.** At first any word sufficed. An independent tester found that `2024 May 15th` and `2024. május 15.` then passed a filter (`date_with_word_passes_filter`),
+and that only SQL refused `May – 2024`, because `std::regex` counted bytes and RE2 characters (`date_dash_job_sql_disagree`). The job now counts characters too.
+
+**Open.** A name without a listed word is refused, because a list of the notations of dates cannot be complete. `test_name_with_unlisted_words_differs_from_a_date` is expected to fail.

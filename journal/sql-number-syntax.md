@@ -30,14 +30,21 @@ A view may rename the column. If its optimized plan has only scans, projections,
 feeds the policy or the view's filter, so the check ignores names. With other operators that would refuse a wide key, as of a join.
 
 An independent tester found that this refused a column that only a filter with `OR` reads (`sql_valid_view_refused`), and missed a renamed one beside a long `IN` list
-or a sample (`sql_renamed_column_unchecked`). The check now follows the projection maps of a filter and of an `IN` list on a scan, and accepts a sample without a filter as keyless.
+or a sample (`sql_renamed_column_unchecked`). The check now follows the projection map of a filter on a scan, and accepts a sample without a filter as keyless.
 Tests: `test_sql_ignores_wide_decimal_that_decides_nothing` and `test_sql_fails_for_copied_or_renamed_wide_decimal`.
 
 **Open.** After `CREATE TABLE AS`, the `decimal(40, 2)` 1.25 and the float64 that DuckDB reads for it give equal tables, but are on different sides
-of the threshold 2, so no query can be right for both. A column that is renamed in a view with any other operator, such as a join, a sort or a subquery, is missed too.
-Tracing it through the plan's column indices was not tried. Two cases of `test_sql_fails_for_copied_or_renamed_wide_decimal` are expected to fail.
+of the threshold 2, so no query can be right for both. A column that is renamed in a view with any other operator, such as a join, a sort, a subquery or a long `IN` list, is missed too.
+Tracing it through the plan's column indices was not tried. Three cases of `test_sql_fails_for_copied_or_renamed_wide_decimal` are expected to fail.
 Refusing the type in `apply` would only take away the one right result.
 
 An independent tester found views whose optimized plan DuckDB cannot serialize (`sql_wide_decimal_unchecked_in_view`). The check now uses the unoptimized plan
 for them. That covers `ORDER BY` with `LIMIT`, where it also fails if the view replaces the column. With a scan of CSV or a DataFrame, neither plan can be serialized,
 and failing for that would refuse every CSV input. Test: `test_sql_fails_for_wide_decimal_without_optimized_plan`, whose join is expected to fail.
+
+An independent tester found that following a long `IN` list hid a used column whose test was projected (`sql_wide_decimal_in_list_unchecked`). Such a view is checked by name again
+(`test_sql_fails_for_wide_decimal_in_a_projected_in_list`), so one case of `test_sql_ignores_wide_decimal_that_decides_nothing` is expected to fail.
+
+That tester also found a union of 36 wide files out of memory (`sql_union_scan_check_cost`), because the check copied the plan for each scan. It now lists the filters once.
+With 200 scans and a `memory_limit` of 1GB, DuckDB then hung in a query with one `GROUP BY` for each scan, so there is only one. On a loaded machine, 100 scans
+take 0.3 s instead of 3.0 s, and 200 take 1.2 s, of which the view alone needs 0.1 s. Test: `test_sql_checks_union_of_many_scans_within_memory_limit`.
