@@ -23,6 +23,11 @@ constexpr auto kTableFormatsByFilePattern = std::to_array<std::pair<const char*,
     {"bucket-[0-9]*/data-*-*-*-*-*-[0-9]*", "a Paimon"},
 });
 
+// From reader version 4. Impala does not pad a write id, and Hive writes each branch of a UNION to a subdirectory.
+constexpr std::array kFurtherAcidPatterns = {
+    "base_[0-9]*/*-*_[0-9]*_data.[0-9]*", "delta_[0-9]*_[0-9]*/*-*_[0-9]*_data.[0-9]*",
+    "base_[0-9]*/HIVE_UNION_SUBDIR_*", "delta_[0-9]*_[0-9]*/HIVE_UNION_SUBDIR_*"};
+
 bool is_iceberg_metadata_name(const std::string& name) {
   return std::ranges::any_of(
       std::array{"v[0-9]*.metadata.json*", "[0-9][0-9][0-9][0-9][0-9]*.metadata.json*", "*-*-m[0-9]*.avro"},
@@ -43,12 +48,21 @@ std::optional<std::string_view> DirectoryMarkers::find_staging_parent(std::strin
   return std::nullopt;
 }
 
-void DirectoryMarkers::add_data_file(std::string_view uri) {
+void DirectoryMarkers::add_data_file(std::string_view uri, uint32_t reader_version) {
   const size_t slash_index = uri.rfind('/');
   const std::string last_names(uri.substr(uri.substr(0, slash_index).rfind('/') + 1));
   for (const auto& [pattern, format] : kTableFormatsByFilePattern) {
     if (::fnmatch(pattern, last_names.c_str(), FNM_PATHNAME) == 0)
       table_formats_by_directory_.emplace(uri.substr(0, slash_index + 1), format);
+  }
+  if (reader_version < 4) return;
+  const std::string_view directory = uri.substr(0, slash_index);
+  const std::string_view parent = directory.substr(0, directory.rfind('/'));
+  const bool is_union_branch = last_names.starts_with("HIVE_UNION_SUBDIR_");
+  const std::string names = is_union_branch ? std::string(directory.substr(parent.rfind('/') + 1)) : last_names;
+  for (const char* pattern : kFurtherAcidPatterns) {
+    if (::fnmatch(pattern, names.c_str(), FNM_PATHNAME) == 0)
+      table_formats_by_directory_.emplace(uri.substr(0, slash_index + 1), "a Hive ACID");
   }
 }
 

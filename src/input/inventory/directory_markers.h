@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 #include <map>
 #include <optional>
 #include <set>
@@ -27,7 +28,7 @@ class DirectoryMarkers {
   void add_entry(std::string_view uri);
 
   // Records that the file `uri` is to be read. The names of some tables' files identify the format.
-  void add_data_file(std::string_view uri);
+  void add_data_file(std::string_view uri, uint32_t reader_version);
 
   // Throws kRefused if a recorded entry marks an ancestor of `uri`, which was reached from `input_path`.
   void check_ancestors(std::string_view uri, std::string_view input_path) const;

@@ -304,7 +304,7 @@ class FileLister {
         } else {
           used_directories_.insert(append_slash(canonical_path));
           add_regular_file(selection.root_uri + child_path, target);
-          markers_.add_data_file(child.path().native());
+          markers_.add_data_file(child.path().native(), reader_version_);
           has_content_ = has_content_ || may_hold_rows(name, target.file_size());
           is_present = is_present || (absent_paths_ != nullptr && target.file_size() != 0);
         }
@@ -406,7 +406,7 @@ class FileLister {
       used_directories_.insert(uri.substr(0, uri.rfind('/') + 1));
       add_s3_file(uri);
       if (statuses_ != nullptr && !is_only_counting_) (*statuses_)[uri] = {object.etag, object.size};
-      markers_.add_data_file(uri);
+      markers_.add_data_file(uri, reader_version_);
       has_content_ = has_content_ || may_hold_rows(uri, object.size);
     }
   }

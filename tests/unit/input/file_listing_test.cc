@@ -161,6 +161,19 @@ TEST_P(SchemeListingTest, RecognizesTablesByTheirFileNames) {
   EXPECT_EQ(list_names({"plain"}).size(), 1);
 }
 
+TEST_P(SchemeListingTest, RecognizesAcidTablesOfImpalaAndUnionsFromReaderVersion4) {
+  const std::string name = "c14b3f7a9d2e6b10-5e8f1a2c00000000_1804289383_data.0.parq";
+  for (const std::string& file : {"a/base_2/" + name, "b/delta_1_1/" + name,
+                                  std::string("c/delta_0000001_0000001_0000/HIVE_UNION_SUBDIR_1/000000_0")}) {
+    create_files({file});
+    EXPECT_THAT([&] { list_names({file.substr(0, 1)}); }, is_refused("Hive ACID table"));
+    EXPECT_EQ(list_names({file.substr(0, 1)}, 3), Texts{file});
+    EXPECT_EQ(list_names({file}), Texts{file});
+  }
+  create_files({"plain/day=1/" + name, "plain/HIVE_UNION_SUBDIR_1/000000_0", "plain/delta_2024_01/loan_data.1.csv"});
+  EXPECT_EQ(list_names({"plain"}).size(), 3);
+}
+
 TEST_P(SchemeListingTest, RefusesFileThatDatabricksCommitRemoved) {
   create_files(
       {"append/part-0-tid-1-a", "append/part-0-tid-2-a", "overwrite/part-0-tid-1-a", "overwrite/part-0-tid-2-a"});
