@@ -49,8 +49,9 @@ class Transport:
         response_timeout = INITIAL_RESPONSE_TIMEOUT
         while True:
             for _ in range(len(self._addresses)):
+                remaining_time = max(start_time + self._timeout - time.monotonic(), INITIAL_RESPONSE_TIMEOUT)
                 try:
-                    return self._send_request(path, body, response_timeout)
+                    return self._send_request(path, body, min(response_timeout, remaining_time))
                 except (OSError, http.client.HTTPException, UnavailableError) as error:
                     failure = UnavailableError(self._describe_failure(error))
                     if isinstance(error, TimeoutError):

@@ -3,6 +3,7 @@
 import json
 import signal
 import threading
+import time
 
 import exactsplit
 import pytest
@@ -142,3 +143,17 @@ def test_clients_retry_a_response_that_is_cut_at_any_byte(deployment):
         responses.clear()
         while not responses or len(responses) < len(responses[-1]):
             assert len(list_jobs()) == 0
+
+
+@pytest.mark.parametrize("client_name", ["command", "python"])
+def test_timeout_limits_the_last_attempt_at_a_paused_worker(deployment, client_name):
+    """Without that limit, the attempts take 3, 6, 12 and 24 s."""
+    worker = deployment.start_worker()
+    worker.process.send_signal(signal.SIGSTOP)
+    start_time = time.monotonic()
+    if client_name == "command":
+        run_command("list", "--cluster", worker.address, "--timeout", "25s", exit_code=3, env=deployment.environment)
+    else:
+        with pytest.raises(exactsplit.UnavailableError):
+            exactsplit.Client([worker.address], credentials=deployment.credentials_path, timeout=25).list_jobs()
+    assert 25 <= time.monotonic() - start_time < 38

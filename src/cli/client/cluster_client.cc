@@ -165,8 +165,11 @@ Bytes ClusterClient::send_request(const HttpRequest& request, milliseconds proce
   milliseconds response_timeout = kInitialResponseTimeout;
   for (size_t attempt_count = 1;; ++attempt_count) {
     const Clock::time_point attempt_time = Clock::now();
+    const milliseconds remaining_time = timeout_ - std::chrono::floor<milliseconds>(attempt_time - start_time);
     try {
-      return send_to_current_worker(request, processing_time, response_timeout).body;
+      return send_to_current_worker(request, processing_time,
+                                    std::clamp(remaining_time, kInitialResponseTimeout, response_timeout))
+          .body;
     } catch (const Error& error) {
       if (error.get_kind() != ErrorKind::kUnavailable) throw;
       if (Clock::now() - attempt_time >= response_timeout)
