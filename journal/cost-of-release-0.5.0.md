@@ -23,3 +23,12 @@ A second series, of 86d9f7f, used the default criterion. Its policies were equal
 | `run` | The large CSV file | 0.91 (0.86 to 0.95) | 0.93 (0.88 to 0.97) | Within the noise |
 | `run` | The 10,000 files | 0.89 (0.87 to 0.90) | 1.00 (0.95 to 1.06) | 1.13 |
 | `evaluate` | The main job's | 2.49 (2.35 to 2.56) | 4.11 (3.82 to 4.15) | 1.65 |
+
+A third series, of 320064b9, used the default criterion too. Its policies were equal.
+
+| Command | Input | 0.4.1 | 0.5.0 | Ratio |
+|---|---|---|---|---|
+| `run` | The main job's | 1.45 (1.24 to 1.51) | 1.44 (1.31 to 1.52) | Within the noise |
+| `run` | The large CSV file | 0.86 (0.77 to 0.88) | 0.85 (0.79 to 0.90) | Within the noise |
+| `run` | The 10,000 files | 0.84 (0.79 to 0.85) | 0.89 (0.84 to 0.94) | 1.07 |
+| `evaluate` | The main job's | 2.35 (2.22 to 2.37) | 3.79 (3.71 to 4.28) | 1.61 |
