@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
+#include <array>
 #include <charconv>
 #include <cmath>
 #include <filesystem>
@@ -62,18 +64,12 @@ Units create_size_units() {
   return units;
 }
 
-// Returns the arguments in the reverse order that CLI11 expects. It would take the argument after "--name=" for the
-// value.
-std::vector<std::string> split_empty_values(std::span<const char* const> arguments) {
-  std::vector<std::string> reversed_arguments;
-  for (std::string_view argument : arguments | std::views::reverse) {
-    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
-      reversed_arguments.emplace_back();
-      argument.remove_suffix(1);
-    }
-    reversed_arguments.emplace_back(argument);
+// CLI11 would take the argument after "--name=" for the value.
+void refuse_empty_values(std::span<const char* const> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1)
+      throw_refused("{}: the value is empty", argument.substr(0, argument.size() - 1));
   }
-  return reversed_arguments;
 }
 
 // Otherwise the next file or socket would get the number of a closed descriptor, and receive its output.
@@ -99,8 +95,9 @@ CommandLine CommandLine::add_command(const std::string& name, const std::string&
 template <typename Value>
 void CommandLine::add_option(const std::string& name, Value& value, const std::string& description, Presence presence) {
   CLI::Option* option = app_->add_option(name, value, description)->required(presence == Presence::kRequired);
-  // An unset shell variable must not select the default cluster or store.
-  if (presence == Presence::kRequired || name == "--cluster" || name == "--store")
+  // An unset shell variable must not select the default cluster or store, or turn a check off.
+  constexpr std::array kNonEmptyNames = {"--cluster", "--store", "--max-psi", "--request-id"};
+  if (presence == Presence::kRequired || std::ranges::count(kNonEmptyNames, name) != 0)
     option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
   if constexpr (std::is_same_v<Value, std::filesystem::path>) option->type_name("PATH");
   if (value != Value()) option->capture_default_str();
@@ -178,7 +175,8 @@ int run_command_line(int argument_count, const char* const* arguments, void (*ad
         "Example:\n  exactsplit generate --rows 1000000 --features 50 --output loans\n"
         "  exactsplit run loans/job.json --output policy.json");
     add_commands(CommandLine(app));
-    app.parse(split_empty_values({arguments + 1, arguments + argument_count}));
+    refuse_empty_values({arguments, arguments + argument_count});
+    app.parse(argument_count, arguments);
     return 0;
   } catch (const CLI::ParseError& error) {
     // A misspelled command or option would otherwise be reported as a missing one.

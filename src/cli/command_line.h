@@ -28,7 +28,7 @@ class CommandLine {
   CommandLine add_command(const std::string& name, const std::string& description, const std::string& example = "");
 
   // Value is std::string, std::filesystem::path, uint16_t, uint32_t or uint64_t. An empty value of a required option,
-  // of --cluster or of --store is refused.
+  // or of one whose default would be unsafe, is refused.
   template <typename Value>
   void add_option(const std::string& name, Value& value, const std::string& description,
                   Presence presence = Presence::kOptional);

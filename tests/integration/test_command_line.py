@@ -173,10 +173,20 @@ def test_signal_to_client_and_workers_cancels_job(long_job_path, tmp_path, is_cl
     assert [job["state"] for job in read_json("list", "--store", store)["jobs"]] == ["cancelled"]
 
 
-@pytest.mark.parametrize(("command", "option"), [("submit", "--cluster"), ("run", "--cluster"), ("run", "--store")])
-def test_refuses_empty_cluster_or_store(job_path, command, option):
+@pytest.mark.parametrize(
+    ("command", "option"),
+    [
+        ("submit", "--cluster"),
+        ("run", "--cluster"),
+        ("run", "--store"),
+        ("run", "--request-id"),
+        ("apply", "--max-psi"),
+    ],
+)
+def test_refuses_empty_value_of_option(job_path, command, option):
+    required_arguments = ["data", "--output=output"] if command == "apply" else []
     for arguments in [option, ""], [f"{option}=", "--timeout=5s"]:
-        process = run_command(command, job_path, *arguments, exit_code=2, cwd=job_path.parent)
+        process = run_command(command, job_path, *required_arguments, *arguments, exit_code=2, cwd=job_path.parent)
         assert f"{option}: the value is empty" in process.stderr
 
 
