@@ -48,3 +48,13 @@ An independent tester found that following a long `IN` list hid a used column wh
 That tester also found a union of 36 wide files out of memory (`sql_union_scan_check_cost`), because the check copied the plan for each scan. It now lists the filters once.
 With 200 scans and a `memory_limit` of 1GB, DuckDB then hung in a query with one `GROUP BY` for each scan, so there is only one. On a loaded machine, 100 scans
 take 0.3 s instead of 3.0 s, and 200 take 1.2 s, of which the view alone needs 0.1 s. Test: `test_sql_checks_union_of_many_scans_within_memory_limit`.
+
+## A nested field with the column's name
+
+**Found by** an independent tester of the scan check (`nested_field_hides_wide_decimal`). The field `previous.x` hid the wide decimal `x`, and 200 of 400 rows got another leaf.
+
+**Cause.** `parquet_schema` names a nested field without its parents, and the check required all fields of that name to be wide.
+
+**Fix.** One suffices. **Cost.** An unused nested wide decimal with a used column's name fails the query.
+
+**Test.** `test_sql_fails_for_wide_decimal_beside_nested_field_of_its_name`.

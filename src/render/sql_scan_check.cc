@@ -21,7 +21,7 @@ constexpr std::string_view kScanCheckFormat =
     R"((SELECT if(count(*) = 0, true, error(min(concat('column ', name, problem))))
   FROM query(list_transform([coalesce(json_extract(json_serialize_plan({column_query}, optimize := true), 'plans'),
       json_serialize_plan({column_query}, optimize := false))], lambda plan: printf(
-    'SELECT name, problem, %s AS is_source FROM (%s) GROUP BY name, problem, file_name HAVING bool_and(is_misread)',
+    'SELECT name, problem, %s AS is_source FROM (%s) GROUP BY name, problem, file_name HAVING bool_or(is_misread)',
     CAST(json_type(plan) = 'ARRAY' AND list_has_all(
       ['LOGICAL_GET', 'LOGICAL_PROJECTION', 'LOGICAL_FILTER', 'LOGICAL_LIMIT', 'LOGICAL_UNION',
         if(list_contains(plan ->> '$..children[*].type', 'LOGICAL_FILTER'), '', 'LOGICAL_SAMPLE')],
@@ -51,7 +51,7 @@ constexpr std::string_view kScanCheckFormat =
       lambda prefix, suffix: prefix || suffix, 'SELECT '''' AS name, '''' AS problem, '''' AS file_name, true AS is_misread WHERE false')))[1])
   WHERE is_source OR name COLLATE NOCASE IN ({column_names})))";
 
-// DuckDB reads such a decimal as a wrong DOUBLE. A nested field may have a column's name.
+// DuckDB reads such a decimal as a wrong DOUBLE. A nested field counts as the column of its name.
 constexpr std::string_view kDecimalQueryFormat =
     " UNION ALL SELECT name, ' is a Parquet decimal with a precision over 38, which DuckDB misreads; use apply, or "
     "cast it to strings with pyarrow', file_name, coalesce(precision, 0) > 38 FROM parquet_schema('%s') "

@@ -122,6 +122,13 @@ def test_sql_fails_for_wide_decimal_in_a_projected_in_list(tmp_path, threshold_p
         query_wide_decimal_file(tmp_path, threshold_policy, statement)
 
 
+def test_sql_fails_for_wide_decimal_beside_nested_field_of_its_name(tmp_path, threshold_policy):
+    cells = pa.array([Decimal("0.5"), Decimal(2)], pa.decimal256(40, 2))
+    pq.write_table(pa.table({"x": cells, "previous": [{"x": 1}] * 2}), tmp_path / "0.parquet")
+    with pytest.raises(duckdb.InvalidInputException, match="column x is a Parquet decimal"):
+        query_wide_decimal_file(tmp_path, threshold_policy, f"CREATE VIEW input AS FROM '{tmp_path}/0.parquet'")
+
+
 def test_sql_checks_union_of_many_scans_within_memory_limit(tmp_path, threshold_policy):
     scan_count = 200
     pq.write_table(pa.table({"x": [0.5, 2]} | {f"c{index}": [0, 1] for index in range(20)}), tmp_path / "0.parquet")
