@@ -8,11 +8,13 @@ and exited with 0.
 **Cause.** The history of stores was keyed by the endpoint's text.
 
 **Fix.** The key ignores final slashes, the case of scheme and host, and a default port, and takes `localhost` for `127.0.0.1`.
-A verbatim record of an earlier release is still read.
+The verbatim key is still read and written, because 0.4.1 knows no other. The first fix wrote only the normalized key, and an independent tester
+of the store found that 0.4.1 then took an empty volume for a new store (`rollback_loses_store_history`).
 
-**Test.** `test_other_spelling_of_endpoint_does_not_create_store_on_empty_volume` in `tests/fault/test_s3_volume.py`, with the final slash.
+**Test.** `test_other_spelling_of_endpoint_does_not_create_store_on_empty_volume` in `tests/fault/test_s3_volume.py`, with the final slash,
+and `test_store_history_has_the_verbatim_endpoint_that_release_0_4_1_reads`.
 
-**Cost.** None.
+**Cost.** One more empty file for each spelling that is not normalized.
 
 **Limit.** Another host name is another server. An empty bucket behind it answers alike whether it is a new server or the old one without its volume,
 and the first use of a new server must stay one command.

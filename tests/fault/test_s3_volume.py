@@ -1,6 +1,7 @@
 """MinIO restarts on an empty volume, and later on its own."""
 
 import contextlib
+import hashlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -79,3 +80,12 @@ def test_other_spelling_of_endpoint_does_not_create_store_on_empty_volume(tmp_pa
             environment = deployment.environment | {"AWS_ENDPOINT_URL": f"http://{address}/"}
             assert "mount" in run_command("list", "--store", STORE, exit_code=2, env=environment).stderr
             assert not (tmp_path / "empty/data" / BUCKET / "store").exists()
+
+
+def test_store_history_has_the_verbatim_endpoint_that_release_0_4_1_reads(tmp_path, address):
+    endpoint = f"http://{address}/"
+    variables = get_client_variables(address) | {"AWS_ENDPOINT_URL": endpoint}
+    with run_minio(tmp_path / "volume", address), Deployment(tmp_path, STORE, variables):
+        (registration_path,) = (tmp_path / "volume/data" / BUCKET / "store/clusters").iterdir()
+    record_name = hashlib.sha256(f"{registration_path.name}{endpoint} {STORE}".encode()).hexdigest()
+    assert list(tmp_path.glob(f"*.stores/{record_name}"))
