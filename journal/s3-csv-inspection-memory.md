@@ -31,5 +31,13 @@ until they fit in that eighth plus one block, and the peak is 54 MiB. Jobs, Parq
 whose system call has been blocked for 3 s no longer counts. Tests: `test_concurrent_csv_inventories_stay_within_smallest_memory_limit` and
 `test_blocked_csv_inventory_does_not_keep_the_memory_that_another_needs`.
 
-At a low limit, a request waits for the files of earlier ones, and for their S3 timeouts. In one run each, 24 requests for gzip files on two workers took
+At a low limit, a request waits for the files of earlier ones. In one run each, 24 requests for gzip files on two workers took
 4.1 s instead of 1.3 at 64 MiB, 4.2 s instead of 1.1 at 128 MiB, and no longer at 512 MiB.
+
+**S3 outages.** An independent tester of the store found that one request for 40 stalled objects filled the queue even at 1 GiB
+(`s3_inventory_blocks_local_inventory`), because a wait for S3 is no blocked system call. An inventory of local files then took 27 s, and a job on them 26 s,
+because the waiting inspection holds the file's `FileMemo` entry. Reservations of S3 objects now count only for other S3 objects, and the two take 1.1 s,
+as in the control, and 0.1 s. Test: `test_stalled_s3_inventory_does_not_delay_local_inventory`.
+
+One local file and one S3 object can thus be inspected together at 64 MiB. With 8 concurrent requests of each kind, the peak was 51 to 53 MiB in three runs,
+and 50 and 53 MiB before. By the source, an inventory of healthy S3 objects, and a job on the same objects, still wait for the timeouts of stalled ones.

@@ -352,3 +352,31 @@ def test_concurrent_csv_inventories_stay_within_smallest_memory_limit(proxy, dep
     with deployment.start_checked_worker(64) as worker, ThreadPoolExecutor(request_count) as executor:
         documents = executor.map(lambda job: worker.request_document("/v1/inventories", {"job": job}), jobs)
         assert [document["row_count"] for document in documents] == [200_000] * request_count
+
+
+def test_stalled_s3_inventory_does_not_delay_local_inventory(proxy, deployment, tmp_path):
+    content = b"x,y\n" + (b"7" * 61 + b",1\n") * 200_000
+    proxy.put_object("table/input/rows.csv", content)
+    local_path = tmp_path / "rows.csv"
+    local_path.write_bytes(content)
+    is_stalled, is_released = threading.Event(), threading.Event()
+
+    def serve_request(handler):
+        if handler.operation == "GET":
+            is_stalled.set()
+            is_released.wait()
+        handler.forward_request()
+
+    proxy.serve_request = serve_request
+    deployment.memory_limit = "64MiB"
+    worker = deployment.start_worker()
+    with ThreadPoolExecutor() as executor:
+        try:
+            s3_request = executor.submit(worker.request_document, "/v1/inventories", {"job": JOB})
+            wait_until(is_stalled.is_set)
+            local_job = replace_input(JOB, paths=[str(local_path)])
+            assert worker.request_document("/v1/inventories", {"job": local_job})["row_count"] == 200_000
+        finally:
+            is_released.set()
+        # It would have failed if the local inventory had waited for its timeout.
+        assert s3_request.result()["row_count"] == 200_000

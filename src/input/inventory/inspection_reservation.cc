@@ -8,6 +8,7 @@
 #include "common/io_task_runner.h"
 #include "input/csv/csv_limits.h"
 #include "input/io/file_operation.h"
+#include "input/io/file_uri.h"
 
 namespace exactsplit {
 namespace {
@@ -49,6 +50,8 @@ bool InspectionReservation::fits_in_limit() const {
   uint64_t earlier_bytes = 0;
   for (const InspectionReservation* reservation : get_queue().reservations) {
     if (reservation == this) break;
+    // An S3 request can wait until its timeout without a blocked system call.
+    if (reservation->uri_.starts_with(kS3Scheme) && !uri_.starts_with(kS3Scheme)) continue;
     if (!std::ranges::binary_search(blocked_uris, reservation->uri_)) earlier_bytes += reservation->size_bytes_;
   }
   const uint64_t total_bytes = earlier_bytes + size_bytes_;
