@@ -30,3 +30,36 @@ less time than their decoding took, keep their space: otherwise each block of a 
 **Test.** `test_s3_connections_stay_within_their_share`.
 
 **Cost.** Fewer concurrent S3 requests below a hard limit of 8,192. Input in several regions has a client for each.
+
+## Lease renewals waited for S3 connections
+
+**Found by** an independent tester of the store (`s3_connection_wait_starves_requests`), as a regression of that share.
+
+**Symptom.** At a hard limit of 1,024 and a store latency of 0.5 s, 170 clients polled a job. The worker's lease expired.
+
+**Cause.** Renewals waited with the API's requests for 32 handles, which the SDK does not grant in order of arrival.
+
+**Fix.** Below a limit of 8,192, the store's requests wait in a `ConnectionQueue`, which a renewal enters at the front.
+
+| Single runs | Median request | Longest request | Longest time between renewals | Failed health checks |
+|---|---|---|---|---|
+| Before | 13.7 s | 56.5 s | 27.2 s | 7 |
+| After | 15.2 s | 16.5 s | 5.0 s | 0 |
+| Limit of 8,192, before and after | 3.0 s | 3.3 s | 4.5 s | 0 |
+
+**Test.** `test_lease_renewal_precedes_requests_that_wait_for_s3_connections`.
+
+**Cost.** The share still bounds the store's request rate, and a renewal still waits for one request to end.
+
+## Open: stalled reads hold the input's S3 connections
+
+**Found by** the same tester (`stalled_input_holds_s3_connections`), also as a regression of that share.
+
+**Symptom.** At a hard limit of 1,024, a job took 48 s beside three jobs whose GETs got no response, and 1.0 s at 8,192. The tester measured 30 s beside one.
+
+**Cause.** One inventory takes all 32 handles, each for the stall timeout of 10 s, and its retries take them again.
+
+**Not fixed.** Three designs were rejected without a trial. Order of arrival would put each read of the other job behind all stalled ones. Further
+handles would exceed the share. A share for each job needs the job's identity in the S3 client, and slows a job that runs alone.
+
+**Test.** `test_stalled_s3_reads_leave_connections_for_other_jobs`, which is expected to fail.

@@ -28,3 +28,15 @@ the store got half as many. It took up to 1.71 s when a request that found the b
 **Tests.** `test_store_retries_do_not_starve_input_under_shared_limit`, `LengthensBackoffWhileNoStoreRequestSucceeds`.
 
 **Cost.** While the store throttles, and for up to 17 s more, scans are up to 8 times as rare. A lease from that time expires after up to 32 s instead of 8.
+
+A store that rejects most requests at random, whatever their rate, also slows jobs. An independent tester of the store found this
+(`random_503_slows_store_requests`), with four workers and a job of 6,000 local rows:
+
+| Rejected requests | Before the budget | With it |
+|---|---|---|
+| 50% | | No change |
+| 80% | 6.7 to 9.4 s, and no failed health check | 59 to 64 s (69 s in a rerun), and 23 failures of `/healthz` or `/v1/workers` beside 285 health checks |
+| 90% | 18 to 65 s | Unfinished after 135 s |
+
+No result changed. A success gives one token and needs p / (1 - p) retries, so the budget is empty above p = 0.5. This cost stays: the server in the
+symptom above rejected 93% with the same response, and there the fast retries starved the input. No larger budget was tried.

@@ -4,6 +4,8 @@
 
 namespace exactsplit {
 
+inline constexpr int64_t kMaxS3ConnectionCount = 256;
+
 // The division of RLIMIT_NOFILE. The shares leave at least 7/16 of the limit, or 3,584 descriptors, for the store, the
 // peers and short-lived reads. The two S3 clients use up to 3/16 of the limit.
 struct DescriptorBudget {

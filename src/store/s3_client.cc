@@ -17,7 +17,9 @@
 #include <sstream>
 #include <thread>
 
+#include "common/descriptor_budget.h"
 #include "common/hash.h"
+#include "store/connection_queue.h"
 #include "store/request_pacer.h"
 #include "store/s3_errors.h"
 #include "store/s3_http_client.h"
@@ -215,7 +217,7 @@ class S3Client::Implementation {
       credentials_->refresh_credentials();
       const TransferHint hint(body_size_bytes, slow_attempt_count);
       const auto start_time = std::chrono::steady_clock::now();
-      auto outcome = send_attempt(client);
+      auto outcome = send_queued_attempt(client, send_attempt);
       if (outcome.IsSuccess()) {
         pacer.record_success();
         options_.retry_budget->add_tokens(options_.is_paced ? kFastRetriesPerPacedSuccess : 1);
@@ -376,6 +378,21 @@ class S3Client::Implementation {
   }
 
  private:
+  // Paced requests bypass the queue: each read of a job would wait there behind all stalled reads of other jobs.
+  template <typename Function>
+  std::invoke_result_t<const Function&, const Aws::S3::S3Client&> send_queued_attempt(const Aws::S3::S3Client& client,
+                                                                                      const Function& send_attempt) {
+    std::call_once(queue_flag_, [this] {
+      const int64_t connection_count = compute_descriptor_budget().s3_connection_count;
+      if (!options_.is_paced && connection_count < kMaxS3ConnectionCount) connection_queue_.emplace(connection_count);
+    });
+    if (!connection_queue_) return send_attempt(client);
+    connection_queue_->acquire_connection();
+    const auto release_connection = [](ConnectionQueue* queue) { queue->release_connection(); };
+    const std::unique_ptr<ConnectionQueue, decltype(release_connection)> guard(&*connection_queue_);
+    return send_attempt(client);
+  }
+
   // Returns true as soon as the retry budget allows a retry, or false after `backoff` times `jitter`.
   bool wait_for_retry_token(std::chrono::milliseconds backoff, double jitter) {
     for (; backoff.count() > 0; backoff -= kFastRetryBackoff) {
@@ -402,6 +419,8 @@ class S3Client::Implementation {
   }
 
   const S3Options options_;
+  std::once_flag queue_flag_;
+  std::optional<ConnectionQueue> connection_queue_;  // Set under queue_flag_, and only at a low descriptor limit.
   std::once_flag scheme_flag_;
   bool uses_plain_http_ = false;  // Set under scheme_flag_.
   std::atomic<std::chrono::steady_clock::time_point> throttling_end_time_;

@@ -4,15 +4,17 @@ import contextlib
 import json
 import os
 import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from deployment import Deployment
+from deployment import Deployment, replace_input
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET
+from support.program import wait_until
 
 DESCRIPTOR_LIMIT = 256
 LAUNCHER = ("sh", "-c", f'ulimit -n {DESCRIPTOR_LIMIT} && exec "$@"', "sh")
@@ -95,3 +97,73 @@ def test_s3_connections_stay_within_their_share(tmp_path, option, is_limited):
             paths = [f"/v1/jobs/{index:024x}" for index in range(request_count)]
             assert set(pool.map(lambda path: worker.send_request("GET", path).status, paths)) == {404}
     assert (max(active_counts) <= DESCRIPTOR_LIMIT // 32) == is_limited
+
+
+def test_lease_renewal_precedes_requests_that_wait_for_s3_connections(tmp_path):
+    """The server answers one lookup a second. The renewal is 1 of 49 waiting requests."""
+    connection_count, request_count = DESCRIPTOR_LIMIT // 32, 56
+    lookup_permits, lookups = threading.Semaphore(0), []
+    has_renewal = threading.Event()
+
+    def hold_lookup(handler):
+        if handler.operation == "PUT" and "leases/" in handler.key:
+            has_renewal.set()
+        else:
+            lookups.append(handler.key)
+            lookup_permits.acquire()
+        handler.forward_request()
+
+    with (
+        run_fault_proxy(tmp_path) as proxy,
+        Deployment(tmp_path, f"s3://{BUCKET}/store", proxy.variables) as deployment,
+        ThreadPoolExecutor(request_count) as pool,
+    ):
+        worker = deployment.start_worker(launcher=LAUNCHER)
+        proxy.serve_request = hold_lookup
+        try:
+            for index in range(request_count):
+                pool.submit(worker.send_request, "GET", f"/v1/jobs/{index:024x}")
+                time.sleep(0.04)  # After a burst, the SDK's pool often serves the renewal early by chance.
+            wait_until(lambda: len(lookups) >= connection_count)
+            time.sleep(0.5)
+            has_renewal.clear()
+            for _ in range(8):
+                lookup_permits.release()
+                if has_renewal.wait(1):
+                    break
+            assert has_renewal.is_set()
+        finally:
+            proxy.serve_request = lambda handler: handler.forward_request()
+            lookup_permits.release(1000)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="one job's reads can hold all of the input's connections")
+def test_stalled_s3_reads_leave_connections_for_other_jobs(tmp_path):
+    stalled_keys, is_released, has_healthy_request = [], threading.Event(), threading.Event()
+
+    def stall_read(handler):
+        if handler.operation == "GET" and handler.key.startswith("stalled/"):
+            stalled_keys.append(handler.key)
+            is_released.wait()
+        elif handler.key.startswith("healthy"):
+            has_healthy_request.set()
+        handler.forward_request()
+
+    with run_fault_proxy(tmp_path) as proxy, Deployment(tmp_path, None, proxy.variables) as deployment:
+        job = deployment.generate_job("--files", 20)
+        for path in deployment.directory.glob("loans*/data/*"):
+            proxy.put_object(f"stalled/{path.name}", path.read_bytes())
+        proxy.put_object(f"healthy/{path.name}", path.read_bytes())
+        worker = deployment.start_worker(launcher=LAUNCHER)
+        proxy.serve_request = stall_read
+        try:
+            worker.submit_job(replace_input(job, paths=[f"s3://{BUCKET}/stalled"]))
+            wait_until(lambda: len(stalled_keys) >= DESCRIPTOR_LIMIT // 32)
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(worker.submit_job, replace_input(job, paths=[f"s3://{BUCKET}/healthy"]))
+                is_served = has_healthy_request.wait(2)
+                is_released.set()
+            if not is_served:
+                raise TimeoutError("the second job sent no request within 2 s")
+        finally:
+            is_released.set()

@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "store/connection_queue.h"
 #include "worker/process/log.h"
 
 namespace exactsplit {
@@ -108,6 +109,7 @@ void WorkerDirectory::run_self_check() {
 
 milliseconds WorkerDirectory::renew_lease() {
   if (has_overdue_write()) return kOverdueWriteCheckInterval;
+  const ConnectionPriorityScope priority_scope;
   // An idle lease is replaced first, because it expires only after minutes.
   if (needs_self_check_ && !has_idle_key_) run_self_check();
   const Lease busy_lease{
