@@ -26,3 +26,12 @@ waits for the memory of its file list still loads one for each attempt.
 **Code pages.** The tester's second script then peaked at 93 MiB of 96, and at 98 MiB with a longer load, of which 57 MiB were mapped files.
 Workers now [unmap code pages](s3-csv-inspection-memory.md) near limits of up to 128 MiB, instead of below 96, and the script peaks at 78 MiB.
 `test_backlog_on_s3_store_stays_within_low_memory_limit` took 104 MiB before both fixes, and takes 79. The time for mapping the pages again was not measured.
+
+**Open: cancelled jobs delay the queue.** An independent tester of the store measured the cost of cancellations that reach no proposer
+(`cancelled_jobs_delay_queue`): the acceptor is dead and the cancelling worker is not polled, or that worker is of release 0.4.1. Each cancelled job reads its outcome
+only near the head of the queue. Behind 200 of them, at a store latency of 0.1 s, the next job started after 31 s, or 39 s through 0.4.1, instead of 0.4 s before this fix.
+With 240 and 0.2 s, the tester measured 38 s, and a rerun 35 s. That is within the recovery bound, and no result is affected.
+
+No fix was built. Notifying every worker adds messages to each cancellation and does not cover 0.4.1, and more frequent snapshots would restore the load above.
+`test_cancelled_jobs_leave_the_queue_without_notification` is expected to fail, and passes with 0.4.1. It stores the outcomes directly, because a test with a killed acceptor
+showed the bug in only 2 of 7 runs.

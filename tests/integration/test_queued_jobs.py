@@ -1,5 +1,7 @@
 """Jobs that wait for admission send few store requests, and still notice cancellations and free memory."""
 
+import re
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -46,6 +48,35 @@ def test_job_starts_after_another_worker_cancels_its_predecessors(tmp_path):
             list(pool.map(lambda path: workers[1].request_document(path + "/cancel", {}), queued_paths[:-1]))
         workers[1].request_document(running_paths[0] + "/cancel", {})
         wait_until(lambda: workers[0].request_document(queued_paths[-1])["progress"]["epoch"], 30)
+
+
+def count_active_jobs(worker):
+    return int(re.search(rb"^exactsplit_active_jobs (\d+)", worker.send_request("GET", "/metrics").body, re.M)[1])
+
+
+def cancel_jobs_without_notification(deployment, job_paths):
+    """Stores the outcomes that a worker writes in a copy of the store, as if its messages reached no proposer."""
+    store_copy = deployment.directory / "store_copy"
+    for name in "clusters", "records":
+        shutil.copytree(deployment.store / name, store_copy / name)
+    with Deployment(deployment.directory, store_copy) as copy_deployment:
+        copy_deployment.worker_count = deployment.worker_count
+        worker = copy_deployment.start_worker()
+        for job_path in job_paths:
+            worker.request_document(job_path + "/cancel", {})
+    (deployment.store / "outcomes").mkdir(exist_ok=True)
+    for job_path in job_paths:
+        key = "outcomes/" + job_path.rpartition("/")[2]
+        (store_copy / key).rename(deployment.store / key)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job behind others rarely reads its outcome")
+def test_cancelled_jobs_leave_the_queue_without_notification(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        running_paths, queued_paths = fill_queue(deployment, worker)
+        cancel_jobs_without_notification(deployment, queued_paths[1:])
+        wait_until(lambda: count_active_jobs(worker) <= len(running_paths) + 1, 5)
 
 
 def test_backlog_on_s3_store_stays_within_low_memory_limit(tmp_path):
