@@ -46,3 +46,11 @@ now only reads the job's objects, puts and removes an empty object below `plans/
 too. Tests: `test_members_stay_after_store_outage_of_all_workers` and `test_job_leaves_member_that_is_denied_only_plans`.
 
 **Cost.** Three message types, and for each takeover one more snapshot, put, removal and failed attempt. Such a member lists the leases about every two failure timeouts. New jobs still choose it, and each then waits for a takeover.
+
+## A probe that cannot be removed
+
+**Found by** an independent tester of the takeover (`takeover_needs_plan_deletion`). If the store denied DELETE below `plans/`, no worker took the job over.
+
+**Fix.** The probe needs only its put. An object that remains has epoch 0, below every plan.
+
+**Test.** `test_takeover_needs_no_permission_to_delete_plans`.

@@ -172,6 +172,25 @@ def test_members_stay_after_store_outage_of_all_workers(tmp_path):
         wait_until(lambda: any(f"epoch={epoch + 1} begins" in member.log_path.read_text() for member in members))
 
 
+def test_takeover_needs_no_permission_to_delete_plans(tmp_path):
+    def serve_request(handler):
+        is_member = not handler.headers["Host"].startswith("localhost")
+        create_denying_handler(f"(DELETE{'|PUT' if is_member else ''}) {PLAN_KEYS}")(handler)
+
+    with (
+        run_fault_proxy(tmp_path) as proxy,
+        Deployment(tmp_path, f"s3://{BUCKET}/store", proxy.variables) as deployment,
+    ):
+        members = [deployment.start_worker("--failure-timeout", "1s") for _ in range(2)]
+        job_path = members[0].submit_job(deployment.generate_long_job(), worker_count=2)
+        members[0].wait_for_worker_count(job_path, 2)
+        launcher = ["env", f"AWS_ENDPOINT_URL=http://localhost:{proxy.server_port}"]
+        worker = deployment.start_worker("--failure-timeout", "1s", launcher=launcher)
+        proxy.serve_request = serve_request
+        members.pop().process.kill()
+        wait_until(lambda: re.search(r"epoch=\d+ begins", worker.log_path.read_text()))
+
+
 def test_job_leaves_member_that_is_denied_only_plans(tmp_path):
     with (
         run_fault_proxy(tmp_path) as proxy,

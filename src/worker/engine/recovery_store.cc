@@ -71,7 +71,11 @@ PlanPointer RecoveryStore::store_plan(const PlanPointer& plan, bool needs_barrie
 void RecoveryStore::probe_plan_write() const {
   const std::string key = append_number(prefix_ + "plans/", 0);
   store_.put_without_barrier(key, "");
-  store_.remove(key);
+  try {
+    store_.remove(key);
+  } catch (const Error& error) {
+    log_debug({}, "cannot remove the probe {}, which readers skip: {}", key, error.what());
+  }
 }
 
 // A decision's meaning depends on the record, the inventory, the release and the cluster shape that step layouts use.
