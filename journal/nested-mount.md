@@ -194,3 +194,15 @@ a majority; that was not attempted. A mount without stable inodes, such as FUSE,
 
 The warning named only the silent workers of the last attempt, which no longer had the expired one. It now covers all attempts.
 Test: `test_warning_names_worker_whose_lease_expires_during_the_comparison`.
+
+## Open: stale copies that no compared directory covers
+
+An independent tester of faults found both. Each was reproduced, and its control gave the right rows or a refusal. The causes are from that tester's reading of the source.
+
+| Input | Symptom | Cause | Test, expected to fail |
+|---|---|---|---|
+| The paths name two partitions, and the volume has deleted one | Jobs counted 4 rows instead of 2, even if the worker with the mount accepted them | A peer does not report an absent directory, and the parent is not listed. An acceptor that lacks a path lets the worker with the copy list it | `test_acceptor_does_not_pin_stale_copy_of_a_deleted_input_directory` |
+| A directory of links to files in a mount point | The inventory had 4 rows instead of 104. Jobs succeeded with them for the tester, and were refused in the fixer's run | The links' directory has the same inode on the peer, so its files are not compared | `test_acceptor_does_not_pin_stale_copy_behind_a_file_link` |
+
+**Considered, not built.** A peer could report the mount of an absent path's nearest ancestor, and the acceptor could compare the directories of all links' targets.
+Both add refusals, and the first could meet valid input: a peer that has an unrelated mount above the path and lacks the volume. No time was left to test them before the release.

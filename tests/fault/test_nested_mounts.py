@@ -324,6 +324,27 @@ def test_acceptor_does_not_pin_stale_copy_of_a_named_file(deployment):
     assert response.status == 400 or response.document["row_count"] == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only listed directories are compared")
+def test_acceptor_does_not_pin_stale_copy_behind_a_file_link(deployment):
+    worker, volume, job = start_with_partitioned_copy(deployment, 1)
+    (volume / "0000/a.csv").write_text("x,y\na,0\nc,1\n")
+    link_directory = deployment.directory / "links"
+    link_directory.mkdir()
+    (link_directory / "a.csv").symlink_to(deployment.directory / "mount/0000/a.csv")
+    job = replace_input(job, paths=[str(link_directory)])
+    response = worker.send_request("POST", "/v1/inventories", {"job": job})
+    assert response.status == 400 or response.document["row_count"] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peer does not report an absent input directory")
+def test_acceptor_does_not_pin_stale_copy_of_a_deleted_input_directory(deployment):
+    worker, volume, job = start_with_partitioned_copy(deployment, 2)
+    shutil.rmtree(volume / "0001")
+    job = replace_input(job, paths=[str(deployment.directory / "mount" / name) for name in ("0000", "0001")])
+    response = worker.send_request("POST", "/v1/inventories", {"job": job})
+    assert response.status == 400 or response.document["row_count"] == 2
+
+
 def test_peer_with_an_empty_volume_does_not_refuse_the_input(deployment):
     worker, volume, job = start_with_partitioned_copy(deployment, 2)
     for path in volume.glob("*/*.csv"):
