@@ -7,5 +7,6 @@
 **Cause.** The patterns knew only Hive's padded write ids and file names, directly in such a directory.
 
 **Fix.** From reader version 4, Impala's file names and Hive's `HIVE_UNION_SUBDIR_N` count too. The directory's name alone would refuse a user's `base_2024/`.
+A tester of this fix found `base_2024/us-east_1_data.2024.parquet` refused, so a name must begin with a hexadecimal query id.
 
 **Test.** `SchemeListingTest.RecognizesAcidTablesOfImpalaAndUnionsFromReaderVersion4`.

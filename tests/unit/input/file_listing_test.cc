@@ -170,8 +170,9 @@ TEST_P(SchemeListingTest, RecognizesAcidTablesOfImpalaAndUnionsFromReaderVersion
     EXPECT_EQ(list_names({file.substr(0, 1)}, 3), Texts{file});
     EXPECT_EQ(list_names({file}), Texts{file});
   }
-  create_files({"plain/day=1/" + name, "plain/HIVE_UNION_SUBDIR_1/000000_0", "plain/delta_2024_01/loan_data.1.csv"});
-  EXPECT_EQ(list_names({"plain"}).size(), 3);
+  create_files({"plain/day=1/" + name, "plain/HIVE_UNION_SUBDIR_1/000000_0", "plain/delta_2024_01/loan_data.1.csv",
+                "plain/base_2024/us-east_1_data.2024.parquet"});
+  EXPECT_EQ(list_names({"plain"}).size(), 4);
 }
 
 TEST_P(SchemeListingTest, RefusesFileThatDatabricksCommitRemoved) {
