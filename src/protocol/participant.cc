@@ -221,7 +221,7 @@ void Participant::handle_message(ReceivedMessage received) {
   } else if (message.has_poll_reply()) {
     handle_poll_reply(received.sender.incarnation, message.poll_reply());
   } else if (message.has_poll_cancellation()) {
-    if (!links_) state_.actions.emplace_back(ReleaseAdmission{});
+    if (!links_) poll_responder_.handle_cancellation();
   } else if (message.has_adoption_request()) {
     adopt_job();
   } else if (message.has_takeover_request() || message.has_takeover_confirmation()) {

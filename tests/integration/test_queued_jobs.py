@@ -94,3 +94,18 @@ def test_backlog_on_s3_store_stays_within_low_memory_limit(tmp_path):
             with ThreadPoolExecutor(16) as pool:
                 list(pool.map(submit_job, range(250)))
             time.sleep(5)
+
+
+def test_few_workers_adopt_a_job_that_waits_for_memory(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        deployment.memory_limit = "128MiB"
+        workers = sorted((deployment.start_worker() for _ in range(6)), key=lambda worker: worker.address)
+        long_job = deployment.generate_long_job()
+        job_path = workers[0].submit_job(long_job, worker_count=6)
+        while wait_for_admission_decision(workers[0], job_path):
+            job_path = workers[0].submit_job(long_job, worker_count=6)
+        progress_path = job_path.replace("/v1/jobs/", "/internal/progress/")
+        # The worker of rank r finds the plan overdue after 8 (r + 1) s, and then after 16 (r + 1) s.
+        wait_until(lambda: workers[3].request_document(progress_path))
+        time.sleep(25)
+        assert [worker.request_document(progress_path) for worker in workers[4:]] == [None, None]

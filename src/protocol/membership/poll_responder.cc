@@ -18,6 +18,13 @@ void PollResponder::handle_poll(const WorkerIdentity& proposer, const wire::Poll
   stalled_address_ = poll.stalled_address();
   if (pending_polls_.empty()) state_.actions.emplace_back(RequestAdmission{poll.job()});
   pending_polls_.emplace_back(proposer, poll.poll_id());
+  is_release_deferred_ = false;
+}
+
+void PollResponder::handle_cancellation() {
+  // A release would answer another proposer's poll with BUSY, whose cancellation would do the same to the next poll.
+  is_release_deferred_ = !pending_polls_.empty();
+  if (!is_release_deferred_) state_.actions.emplace_back(ReleaseAdmission{});
 }
 
 void PollResponder::send_replies(const std::optional<Admission>& admission, wire::PollReply reply) {
@@ -42,6 +49,8 @@ void PollResponder::send_replies(const std::optional<Admission>& admission, wire
     message.mutable_poll_reply()->set_poll_id(poll_id);
     state_.actions.emplace_back(SendMessage{proposer, message});
   }
+  if (std::exchange(is_release_deferred_, false) && !state_.is_member())
+    state_.actions.emplace_back(ReleaseAdmission{});
 }
 
 }  // namespace exactsplit

@@ -15,6 +15,8 @@ class PollResponder {
   explicit PollResponder(ParticipantState& state) : state_(state) {}
 
   void handle_poll(const WorkerIdentity& proposer, const wire::Poll& poll);
+  // Releases the admission, once no poll awaits its reply.
+  void handle_cancellation();
   // Adds `admission`, which is empty if the worker is busy, to `reply`, and sends that for every pending poll.
   void send_replies(const std::optional<Admission>& admission, wire::PollReply reply);
 
@@ -27,6 +29,7 @@ class PollResponder {
  private:
   ParticipantState& state_;
   std::vector<std::pair<WorkerIdentity, uint64_t>> pending_polls_;  // With the poll_id.
+  bool is_release_deferred_ = false;
   RangeSet readable_rows_;
   std::string stalled_address_;
   Seconds last_poll_time_ = 0;

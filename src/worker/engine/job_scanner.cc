@@ -20,6 +20,8 @@ namespace exactsplit {
 namespace {
 
 constexpr size_t kMaxScansWithoutPlan = 8;
+// Every proposer of a queued job polls all of its workers, and hundreds of them cancel each other's admissions.
+constexpr size_t kMaxQueuedJobAdopterCount = 4;
 constexpr uint64_t kMaxSmallRecordBytes = uint64_t{32} << 10;
 
 }  // namespace
@@ -112,17 +114,20 @@ bool JobScanner::is_healthy(const WorkerIdentity& worker) {
   }
 }
 
-bool JobScanner::is_running_epoch(const WorkerIdentity& member, const std::string& job_id, uint64_t epoch) {
-  if (unreachable_members_.contains(member.incarnation)) return false;
+nlohmann::json JobScanner::fetch_progress(const WorkerIdentity& member, const std::string& job_id) {
+  if (unreachable_members_.contains(member.incarnation)) return nullptr;
   try {
-    const auto progress =
-        nlohmann::json::parse(services_.peer_client.send_request(member, {.path = kProgressRoutePrefix + job_id}));
-    return !progress.is_null() && progress.at("epoch").get<uint64_t>() >= epoch;
+    return nlohmann::json::parse(services_.peer_client.send_request(member, {.path = kProgressRoutePrefix + job_id}));
   } catch (const Error& error) {
     log_debug(job_id, "cannot get progress from member {}: {}", member.api_address, error.what());
     unreachable_members_.insert(member.incarnation);
-    return false;
+    return nullptr;
   }
+}
+
+bool JobScanner::is_running_epoch(const WorkerIdentity& member, const std::string& job_id, uint64_t epoch) {
+  const nlohmann::json progress = fetch_progress(member, job_id);
+  return !progress.is_null() && progress.at("epoch").get<uint64_t>() >= epoch;
 }
 
 void JobScanner::scan_job(const std::string& job_id, ScannedJob job, size_t scan_count) {
@@ -143,6 +148,10 @@ void JobScanner::scan_job(const std::string& job_id, ScannedJob job, size_t scan
   if (!is_plan_overdue && responsible != workers.end() &&
       (plan ? is_running_epoch(*responsible, job_id, plan->get_epoch()) : is_healthy(*responsible))) {
     return;
+  }
+  if (is_plan_overdue && rank_ >= kMaxQueuedJobAdopterCount && responsible != workers.end()) {
+    const nlohmann::json progress = fetch_progress(*responsible, job_id);
+    if (!progress.is_null() && progress.at("state") == "queued") return;
   }
   record = services_.job_store.load_record(job_id, RecordContent::kComplete,
                                            compute_max_policy_bytes(memory_budget_.get_cache_bytes()));

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <nlohmann/json.hpp>
 #include <set>
 #include <string>
 #include <thread>
@@ -34,6 +35,8 @@ class JobScanner {
   [[nodiscard]] ScannedJob load_job(const std::string& job_id) const;
   void scan_job(const std::string& job_id, ScannedJob job, size_t scan_count);
   bool is_healthy(const WorkerIdentity& worker);
+  // Returns null if `member` is unreachable, or neither plans nor runs the job.
+  nlohmann::json fetch_progress(const WorkerIdentity& member, const std::string& job_id);
   // Returns whether `member` reports that it runs `epoch` of the job, or a later one.
   bool is_running_epoch(const WorkerIdentity& member, const std::string& job_id, uint64_t epoch);
   void check_job_is_supported(const JobRecord& record) const;
