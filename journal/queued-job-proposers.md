@@ -10,7 +10,7 @@
 - The proposers of a job share one admission on each worker. The cancellation of one, between another's poll and its reply, turned that reply into BUSY. One such reply fails a poll,
   which sends further cancellations.
 
-**Fix.** While its acceptor reports the job as queued, only the workers of the first four ranks adopt it. A cancellation releases the admission only after the pending replies.
+**Fix.** While its acceptor's polls find busy workers, only the workers of the first four ranks adopt it. A cancellation releases the admission only after the pending replies.
 
 | Build | Runs of that check that passed |
 |---|---|
@@ -20,3 +20,6 @@
 **Tests.** `test_few_workers_adopt_a_job_that_waits_for_memory` and `PollResponderTest.ReleasesCancelledAdmissionOnlyAfterPendingReply`.
 
 **Cost.** One request to the acceptor for each adoption that is considered. If the acceptor is lost, every scanning worker still adopts the job.
+
+**Regression.** The limit first applied to every queued job. An independent tester found two that only a later rank could start: one waited for a larger worker
+(`small_acceptor_largest_faulty`), and one for room for its file list (`busy_acceptor_idle_worker`). Neither is limited now. They have no test in this repository.

@@ -218,7 +218,7 @@ void Proposer::poll_workers(const StoreSnapshot& snapshot) {
   snapshot_ = snapshot;
   if (state_.plan) state_.memory_survey.record_plan(state_.plan->get_content());
   state_.memory_survey.record_pool_size(snapshot.leased_workers.size());
-  if (snapshot.is_busy) return fail_attempt({PlanBlocker::Kind::kWorkersBusy});
+  if (snapshot.is_busy) return fail_attempt({.kind = PlanBlocker::Kind::kWorkersBusy, .is_proposer_busy = true});
   if (is_takeover_probe()) {
     phase_ = Phase::kStoring;
     state_.actions.emplace_back(StorePlan{state_.plan});

@@ -21,6 +21,7 @@ struct PlanBlocker {
   bool is_deletion_confirmed = false;  // With changed_rows: no worker that may have their shared files is awaited.
   // With is_deletion_confirmed: these decline polls for their memory, so the host asks them for the file.
   std::vector<WorkerIdentity> small_workers;
+  bool is_proposer_busy = false;  // With kWorkersBusy: this worker has no room for the file list, and sent no poll.
 };
 
 // In increasing urgency.

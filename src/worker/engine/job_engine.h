@@ -44,6 +44,9 @@ struct EngineServices {
   const PeerClient& peer_client;
 };
 
+// The whole JobProgress::detail of a job whose last poll has found busy workers.
+inline constexpr const char* kBusyWorkersDetail = "other jobs use the workers' memory";
+
 struct JobProgress {
   std::string state;                            // "queued", "running" or "waiting".
   std::string phase;                            // "inventory", "planning", a step's phase, or "save".

@@ -151,7 +151,7 @@ void JobScanner::scan_job(const std::string& job_id, ScannedJob job, size_t scan
   }
   if (is_plan_overdue && rank_ >= kMaxQueuedJobAdopterCount && responsible != workers.end()) {
     const nlohmann::json progress = fetch_progress(*responsible, job_id);
-    if (!progress.is_null() && progress.at("state") == "queued") return;
+    if (!progress.is_null() && progress.at("detail") == kBusyWorkersDetail) return;
   }
   record = services_.job_store.load_record(job_id, RecordContent::kComplete,
                                            compute_max_policy_bytes(memory_budget_.get_cache_bytes()));

@@ -86,7 +86,8 @@ std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Err
       }
       return progress;
     case PlanBlocker::Kind::kWorkersBusy:
-      progress.detail = "other jobs use the workers' memory";
+      progress.detail = kBusyWorkersDetail;
+      if (blocker.is_proposer_busy) progress.detail += "; its file list has no room";
       break;
     case PlanBlocker::Kind::kWorkersTooSmall:
       progress.detail = "waiting for a worker with more memory: " + state.memory_survey.get_refusal()->message();
