@@ -58,7 +58,7 @@ class TextComparison {
     const TextMatch byte_match = convert_result(condition_.accepts_text(text));
     const uint32_t reader_version = dataset_.get_reader_version();
     if (!reader_rules::kFilterOrderChecks.applies_to(reader_version) || text.empty() ||
-        rules_.type.kind == TypeKind::kText)
+        (rules_.type.kind == TypeKind::kText && !rules_.type.is_added_to_policy))
       return byte_match;
     const bool is_ordering =
         condition_.comparison != Comparison::kEqual && condition_.comparison != Comparison::kNotEqual;
@@ -68,6 +68,7 @@ class TextComparison {
       if (const auto order = compare_intervals(text, condition_.text))
         return convert_result(condition_.accepts_order(*order));
     }
+    if (rules_.type.kind == TypeKind::kText) return byte_match;
     if (is_ordering) return order_check_.is_misleading(text) ? TextMatch::kMisleadingOrder : byte_match;
     const std::string& operand = condition_.text;
     if (text == operand) return byte_match;

@@ -125,10 +125,10 @@ std::span<const std::string> Settings::get_missing_values(std::string_view colum
 Settings add_job_types(Settings policy_settings, const Settings& job_settings) {
   for (const auto& [column, type] : job_settings.types) {
     ColumnType& policy_type = policy_settings.types[column];
-    const bool is_added = policy_type.kind == TypeKind::kUndeclared && policy_settings.is_value_column(column);
+    const bool is_added = policy_type.kind == TypeKind::kUndeclared && policy_settings.reads_column(column);
     const bool is_class = column == policy_settings.label.column || column == policy_settings.treatment.column;
     // The categories of a date are other texts than its cells.
-    if (is_class || (is_added && type.kind == TypeKind::kDate) ||
+    if (is_class || (is_added && type.kind == TypeKind::kDate && policy_settings.is_value_column(column)) ||
         (policy_type.kind != TypeKind::kUndeclared && policy_type.kind != type.kind)) {
       throw_refused("cannot read column {} as {}: the policy was trained with {}; omit this type", quote_text(column),
                     convert_type_to_json(type).dump(),

@@ -78,7 +78,7 @@ class ConditionBuilder {
     } else if (rules_.type.kind == TypeKind::kDate) {
       add_declared_date_cases();
     } else if (rules_.type.kind == TypeKind::kText) {
-      plain_operand_ = operand_;
+      add_text_cases();
     } else if (is_date_condition(condition)) {
       add_date_cases();
     } else {
@@ -183,6 +183,15 @@ class ConditionBuilder {
     if (!is_interval(text_)) return;
     add_case(fmt::format(R"({0} SIMILAR TO '[(\[]{1}, ?{1}[)\]]')", value_, kIntervalBoundPattern),
              fmt::format("{} {} {}", format_interval_key(value_), comparison_, format_interval_key(operand_)));
+  }
+
+  void add_text_cases() {
+    if (rules_.type.is_added_to_policy && is_interval(text_) &&
+        !(is_ordering() && TextOrderCheck(text_).is_formatted_number())) {
+      add_interval_case();
+      return add_final_case(format_byte_comparison());
+    }
+    plain_operand_ = operand_;
   }
 
   void add_order_cases() {

@@ -5,6 +5,7 @@ import random
 from datetime import date, datetime
 from decimal import Decimal
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -411,6 +412,22 @@ def test_checks_accept_cells_of_another_type_in_removed_rows(cluster, tmp_path):
     assert cluster.compute_policy(job_path) == run_reference(job_path)
     policy_path, _ = save_policy(cluster, job_path)
     assert "day" in read_json("evaluate", policy_path, tmp_path / "data", *cluster.arguments)["checked_columns"]
+
+
+@pytest.mark.parametrize(
+    ("value", "cell", "other_cell"), [("1", "1.0", "2"), ("true", "True", "no"), ("(0, 5]", "(0.0, 5.0]", "(5, 9]")]
+)
+def test_added_text_type_keeps_rows_of_training_filter(tmp_path, cluster, value, cell, other_cell):
+    rows = pa.table({"v": [value] * 20 + [cell] * 10 + [other_cell] * 6, "y": [row % 2 for row in range(36)]})
+    job = {"label": {"column": "y"}, "input": {"filter": [{"column": "v", "op": "==", "value": value}]}}
+    policy_path, batch_path = tmp_path / "policy.json", tmp_path / "batch.parquet"
+    run_command("run", write_job(tmp_path, job, [rows]), "--output", policy_path, *cluster.arguments)
+    pq.write_table(rows, batch_path)
+    options = ["--training-filter", "--type=v=text"]
+    run_command("apply", policy_path, batch_path, *options, "--key=y", "--output", tmp_path / "out", *cluster.arguments)
+    assert pq.read_table(tmp_path / "out").num_rows == 30
+    query = run_command("export", policy_path, "--sql", f"--input={batch_path}", *options).stdout
+    assert len(duckdb.sql(query).fetchall()) == 30
 
 
 @pytest.mark.parametrize("role", ["==", "in", "missing_values"])
