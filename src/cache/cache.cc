@@ -170,6 +170,8 @@ CacheStatistics Cache::get_statistics() const {
           .eviction_count = memory.get_eviction_count() + disk.get_eviction_count()};
 }
 
+DiskTier& Cache::get_disk_tier() { return implementation_->disk; }
+
 void Cache::lower_entry_limit(uint64_t size_bytes) {
   size_bytes -= std::min(size_bytes, implementation_->page_pool.release_free_pages(size_bytes, /*kept_bytes=*/0));
   if (size_bytes == 0) return;
@@ -211,6 +213,11 @@ SharedBuffer JobCache::insert_buffer(const CacheKey& key, Buffer buffer, SpillPo
   const SharedBuffer kept = cache_.keep_in_memory(job_number_, qualified_key, content, spill_policy);
   if (spill_policy == SpillPolicy::kAlways || (spill_policy == SpillPolicy::kAllowed && !kept))
     cache_.disk.queue_write(job_number_, qualified_key, content);
+  return kept ? kept : content;
+}
+
+SharedBuffer JobCache::keep_buffer(const CacheKey& key, const SharedBuffer& content) {
+  const SharedBuffer kept = cache_.keep_in_memory(job_number_, qualify_key(key), content, SpillPolicy::kNever);
   return kept ? kept : content;
 }
 

@@ -16,6 +16,8 @@
 
 namespace exactsplit {
 
+class DiskTier;
+
 struct CacheOptions {
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;          // 0 disables spilling.
@@ -48,6 +50,8 @@ class Cache {
   ~Cache();
 
   [[nodiscard]] CacheStatistics get_statistics() const;
+
+  [[nodiscard]] DiskTier& get_disk_tier();
 
   // Frees `size_bytes` of unused pages and then of entries, and limits the entries to their remaining size. They keep
   // an eighth of the capacity. Reservations are not limited.
@@ -126,6 +130,9 @@ class JobCache {
   // Keeps `buffer` in memory if there is room, or else writes it to disk in the background if `spill_policy` allows
   // that, blocking while the write queue is full. Does nothing if `key` exists. Returns the content in all cases.
   SharedBuffer insert_buffer(const CacheKey& key, Buffer buffer, SpillPolicy spill_policy);
+
+  // Keeps `content` in memory if there is room, and never spills it. Returns the existing buffer if `key` has one.
+  SharedBuffer keep_buffer(const CacheKey& key, const SharedBuffer& content);
 
   // Returns the buffer from memory, or reads it from disk and verifies its checksum, or returns null.
   [[nodiscard]] SharedBuffer find_buffer(const CacheKey& key);

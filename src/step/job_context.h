@@ -12,6 +12,7 @@
 namespace exactsplit {
 
 class Dataset;
+class JobBlocks;
 class JobCache;
 class Store;
 struct Job;
@@ -39,6 +40,7 @@ struct JobContext {
   ClusterShape cluster;
   Dataset* dataset = nullptr;
   JobCache* cache = nullptr;
+  JobBlocks* blocks = nullptr;
   Store* store = nullptr;
   TaskRunner* task_runner = nullptr;
 };

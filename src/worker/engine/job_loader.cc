@@ -87,6 +87,7 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
                       capacity.credit_bytes(), capacity.shard_rows()},
           .dataset = dataset.get(),
           .cache = &cache_,
+          .blocks = &blocks_,
           .store = &resources_.services.store,
           .task_runner = &task_queue_};
 }

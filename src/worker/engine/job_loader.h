@@ -4,6 +4,7 @@
 #include <mutex>
 #include <string>
 
+#include "blocks/job_blocks.h"
 #include "step/job_context.h"
 #include "worker/engine/dataset_loader.h"
 #include "worker/engine/snapshot_loader.h"
@@ -20,6 +21,7 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   [[nodiscard]] RecoveryStore get_recovery_store() const { return snapshot_loader_.get_recovery_store(); }
   [[nodiscard]] Store& get_store() const { return resources_.services.store; }
   JobCache& get_cache() { return cache_; }
+  JobBlocks& get_blocks() { return blocks_; }
   TaskQueue& get_task_queue() { return task_queue_; }
   JobDefinition& get_definition() { return definition_; }
   DatasetLoader& get_dataset_loader() { return dataset_loader_; }
@@ -50,6 +52,7 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
 
   EngineResources& resources_;
   JobCache cache_;
+  JobBlocks blocks_{cache_};
   TaskQueue task_queue_;
   JobDefinition definition_;
   MissingObjects missing_objects_;

@@ -11,6 +11,7 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
     : options_(options),
       store_(open_store(directory_.get_path() / "store")),
       job_caches_(options.driver.worker_count),
+      job_blocks_(options.driver.worker_count),
       datasets_(options.driver.worker_count) {
   const CacheOptions cache_options{options.cache_bytes, options.disk_bytes, directory_.get_path() / "cache"};
   while (caches_.size() < options.driver.worker_count) caches_.push_back(std::make_unique<Cache>(cache_options));
@@ -44,9 +45,12 @@ std::unique_ptr<JobProgram> SimulatedCluster::create_worker_program(JobContext c
                                                                     const std::shared_ptr<const Inventory>& inventory,
                                                                     uint32_t worker_index) {
   datasets_[worker_index].reset();
+  job_blocks_[worker_index].reset();
   job_caches_[worker_index].reset();
   job_caches_[worker_index] = std::make_unique<JobCache>(*caches_[worker_index]);
   context.cache = job_caches_[worker_index].get();
+  job_blocks_[worker_index] = std::make_unique<JobBlocks>(*context.cache);
+  context.blocks = job_blocks_[worker_index].get();
   datasets_[worker_index] = std::make_unique<Dataset>(inventory, *context.job, "", *context.cache, task_runner_);
   context.dataset = datasets_[worker_index].get();
   return create_program(context);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "blocks/job_blocks.h"
 #include "cache/cache.h"
 #include "input/dataset.h"
 #include "step/job_context.h"
@@ -54,6 +55,7 @@ class SimulatedCluster {
   std::unique_ptr<Store> store_;
   std::vector<std::unique_ptr<Cache>> caches_;
   std::vector<std::unique_ptr<JobCache>> job_caches_;
+  std::vector<std::unique_ptr<JobBlocks>> job_blocks_;
   std::vector<std::unique_ptr<Dataset>> datasets_;
   std::unique_ptr<ProgramDriver> driver_;
 };

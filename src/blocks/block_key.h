@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+namespace exactsplit {
+
+// Names a block. Both parts are opaque bytes, and together they must name everything that decides the block's content,
+// including its format: blocks outlive jobs, processes and releases.
+struct BlockKey {
+  // The rows. Equal for all columns of these rows, and for all jobs that read them in the same way.
+  std::string stripe;
+  // The column and its edges, or any other data about the stripe's rows.
+  std::string column;
+};
+
+}  // namespace exactsplit
