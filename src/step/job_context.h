@@ -25,6 +25,7 @@ struct ClusterShape {
   uint64_t cache_bytes = uint64_t{1} << 30;   // Minimum capacity of the members' memory caches.
   uint64_t credit_bytes = uint64_t{1} << 26;  // Sum of partial_bytes that a member may have in flight.
   uint64_t shard_rows = kMaxShardRows;        // Minimum of the members' shard sizes.
+  uint32_t row_group_width = 1;               // A tile with a column_group is counted over this many members' rows.
 };
 
 // Everything that a program may use. The referenced objects outlive the program.

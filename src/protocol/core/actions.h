@@ -58,6 +58,7 @@ struct Admission {
   RangeSet cached_rows;     // This worker's rows in its latest job on any of the files.
   RangeSet retryable_rows;  // It has failed to read them, so it gets them only if no other worker is found.
   RangeSet changed_rows;    // It held their only copy, which has changed.
+  wire::BlockSummary blocks;
 };
 
 struct StoreSnapshot {
@@ -73,6 +74,7 @@ struct StoreSnapshot {
   RangeSet crashing_rows;
   std::set<Incarnation> suspected_readers;
   Incarnation acceptor = 0;
+  std::shared_ptr<const std::vector<uint64_t>> stripe_bounds;  // The first row of each stripe. May be null.
   int64_t busy_queue_time_ms = 0;  // Replaces job.queue_time_ms if the snapshot is reused after a poll of busy workers.
   // With one of these two, only latest_plan, leased_workers and acceptor are complete.
   bool is_busy = false;                               // Other work holds the memory for the job's file list.

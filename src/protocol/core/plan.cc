@@ -26,7 +26,7 @@ Topology build_topology(const wire::Plan& content) {
     throw_internal("invalid plan: radix={}, slot_count={}, merger_count={}", content.radix(), content.slots_size(),
                    merger_count);
   }
-  return {std::move(is_occupied), content.radix(), std::move(slow_members)};
+  return {std::move(is_occupied), content.radix(), std::move(slow_members), content.grid_row_length()};
 }
 
 }  // namespace
@@ -35,20 +35,20 @@ Plan::Plan(Bytes bytes)
     : bytes_(std::move(bytes)),
       content_(parse_plan(bytes_)),
       digest_(compute_checksum(bytes_)),
-      topology_(build_topology(content_)) {
+      topology_(build_topology(content_)),
+      row_groups_(content_, topology_) {
   std::unordered_map<std::string_view, size_t> host_counts;
-  std::vector<RowRange> ranges;
   for (const Slot slot : topology_.get_members()) {
     const std::string_view address = get_member(slot).api_address();
     if (!slots_.emplace(get_member(slot).incarnation(), slot).second) {
       throw_internal("invalid plan: worker {} has two slots", address);
     }
     colocated_count_ = std::max(colocated_count_, ++host_counts[address.substr(0, address.rfind(':'))]);
-    std::ranges::copy(list_rows(slot), std::back_inserter(ranges));
+    for (const RowRange range : list_rows(slot)) row_members_.emplace_back(range, slot);
   }
-  std::ranges::sort(ranges);
+  std::ranges::sort(row_members_);
   uint64_t row_count = 0;
-  for (const RowRange& range : ranges) {
+  for (const auto& [range, slot] : row_members_) {
     if (range.empty() || range.begin != row_count) {
       throw_internal("invalid plan: row range [{}, {}), expected begin={}", range.begin, range.end, row_count);
     }
@@ -70,7 +70,21 @@ std::vector<RowRange> Plan::list_rows(Slot slot) const {
   return rows;
 }
 
+Slot Plan::find_row_member(uint64_t row) const {
+  const auto entry = std::ranges::upper_bound(row_members_, row, {}, [](const auto& other) { return other.first.end; });
+  if (entry == row_members_.end()) throw_internal("row={}, expected less than {}", row, content_.job().row_count());
+  return entry->second;
+}
+
+std::vector<Slot> Plan::list_holders(uint64_t row, uint32_t column_group) const {
+  const Slot member = find_row_member(row);
+  std::vector<Slot> holders{row_groups_.find_holder(member, column_group).value_or(member)};
+  if (const auto second = row_groups_.find_second_holder(member, column_group)) holders.push_back(*second);
+  return holders;
+}
+
 std::vector<RowRange> Plan::list_shards(Slot slot, uint64_t shard_rows) const {
+  if (content_.shard_rows() != 0) shard_rows = content_.shard_rows();
   std::vector<RowRange> shards;
   for (RowRange range : list_rows(slot)) {
     for (; !range.empty(); range.begin = shards.back().end) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,13 +11,18 @@
 namespace exactsplit {
 
 struct TileLayout {
-  // Tiles with the same group_index have the same owner, in every step of a job. Consecutive groups have different
-  // owners.
+  // Tiles with the same group_index and column_group have the same owner, in every step of a job. Without a
+  // column_group, consecutive groups have different owners.
   uint32_t group_index = 0;
   // Estimated size of one worker's encoded partial sum. Flow control charges this many bytes of credit for the tile.
   uint64_t partial_bytes = 0;
   // False if a task costs much more without what the shard's member has kept from earlier steps.
   bool is_stealable = true;
+  // If set, the column group's holder in each row group counts the tile over all of that group's rows (see RowGroups).
+  // Otherwise each member counts its own rows. Tiles with one group_index have one column_group, also in the next step
+  // if their owner retains state for it.
+  std::optional<uint32_t> column_group;
+  bool is_second_copy = false;  // The column group's second holder counts the tile instead, if there is one.
 };
 
 // The tiles of one step, in their global order. Every worker must derive the same layout.

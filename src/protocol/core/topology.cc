@@ -16,6 +16,16 @@ std::vector<uint32_t> list_powers(uint32_t base, size_t slot_count) {
   return powers;
 }
 
+std::vector<uint32_t> list_block_sizes(uint32_t radix, size_t slot_count, uint32_t row_length) {
+  if (row_length == 0 || slot_count == 1) return list_powers(compute_side_length(radix, slot_count), slot_count);
+  const size_t row_count = (slot_count + row_length - 1) / row_length;
+  std::vector<uint32_t> sizes{1};
+  for (const uint32_t power : list_powers(compute_side_length(radix, row_count), row_count)) {
+    sizes.push_back(power * row_length);
+  }
+  return sizes;
+}
+
 }  // namespace
 
 uint32_t compute_side_length(uint32_t radix, size_t slot_count) {
@@ -25,9 +35,9 @@ uint32_t compute_side_length(uint32_t radix, size_t slot_count) {
   return side;
 }
 
-Topology::Topology(std::vector<bool> is_occupied, uint32_t radix, RangeSet slow_members)
+Topology::Topology(std::vector<bool> is_occupied, uint32_t radix, RangeSet slow_members, uint32_t row_length)
     : is_occupied_(std::move(is_occupied)),
-      block_sizes_(list_powers(compute_side_length(radix, is_occupied_.size()), is_occupied_.size())),
+      block_sizes_(list_block_sizes(radix, is_occupied_.size(), row_length)),
       decision_links_(is_occupied_.size()) {
   for (Slot slot = 0; slot < is_occupied_.size(); ++slot) {
     if (!is_occupied_[slot]) continue;

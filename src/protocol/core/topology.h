@@ -26,12 +26,14 @@ class Topology {
  public:
   // `is_occupied` has one element for each slot, and at least one is true. `radix` is at least 2. The `slow_members`
   // own no tile, and merge only in a block of the grid that has no other member. They must not be all members.
-  Topology(std::vector<bool> is_occupied, uint32_t radix, RangeSet slow_members = {});
+  // Unless `row_length` is 0, the first dimension has that many slots.
+  Topology(std::vector<bool> is_occupied, uint32_t radix, RangeSet slow_members = {}, uint32_t row_length = 0);
 
   // Returns the occupied slots in increasing order. A member's index in it is its rank.
   [[nodiscard]] const std::vector<Slot>& get_members() const { return members_; }
   [[nodiscard]] const RangeSet& get_member_set() const { return member_set_; }
 
+  [[nodiscard]] uint32_t get_row_length() const { return block_sizes_.size() == 1 ? 1 : block_sizes_[1]; }
   // Returns the members whose slots differ from `slot` only in the first dimension, including `slot`.
   [[nodiscard]] std::vector<Slot> list_grid_row(Slot slot) const;
 
@@ -60,7 +62,7 @@ class Topology {
   std::vector<Slot> members_;
   RangeSet member_set_;
   RangeSet slow_members_;
-  std::vector<uint32_t> block_sizes_;  // 1, r, r^2, ..., up to the first that holds all slots.
+  std::vector<uint32_t> block_sizes_;  // 1, l, l r, l r^2, ..., up to the first that holds all slots.
   std::vector<TreeLinks> decision_links_;
 };
 

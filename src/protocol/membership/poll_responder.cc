@@ -38,6 +38,7 @@ void PollResponder::send_replies(const std::optional<Admission>& admission, wire
     *reply.mutable_capacity() = admission->capacity;
     *reply.mutable_readable_rows() = encode_range_set(admission->readable_rows);
     *reply.mutable_cached_rows() = encode_range_set(admission->cached_rows);
+    *reply.mutable_blocks() = admission->blocks;
     *reply.mutable_retryable_rows() = encode_range_set(admission->retryable_rows);
     *reply.mutable_changed_rows() = encode_range_set(admission->changed_rows);
   }

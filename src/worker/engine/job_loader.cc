@@ -84,7 +84,7 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
           .job = job,
           .load_manifest = std::move(load_manifest),
           .cluster = {content.initial_worker_count(), capacity.thread_count(), capacity.cache_bytes(),
-                      capacity.credit_bytes(), capacity.shard_rows()},
+                      capacity.credit_bytes(), capacity.shard_rows(), std::max(1U, content.initial_row_group_width())},
           .dataset = dataset.get(),
           .cache = &cache_,
           .blocks = &blocks_,

@@ -97,7 +97,7 @@ std::string format_lineage(const Plan& plan) {
   const wire::Plan& content = plan.get_content();
   const uint64_t shape = compute_checksum(content.initial_capacity().SerializeAsString(),
                                           content.initial_worker_count() ^ content.job().record_checksum()) +
-                         content.job().restart_epoch();
+                         content.job().restart_epoch() + (uint64_t{content.initial_row_group_width()} << 32);
   return fmt::format("{}-{}-{:016x}", content.job().inventory_digest(), get_release(), shape);
 }
 
