@@ -14,6 +14,7 @@ namespace exactsplit {
 class Dataset;
 class JobBlocks;
 class JobCache;
+class MemberExchange;
 class Store;
 struct Job;
 struct Manifest;
@@ -44,6 +45,7 @@ struct JobContext {
   JobBlocks* blocks = nullptr;
   Store* store = nullptr;
   TaskRunner* task_runner = nullptr;
+  MemberExchange* exchange = nullptr;  // Use get_exchange.
 };
 
 // Throws kRefused if `kind` is unknown, or if `parameters` or `manifest` (null unless the job cites one) do not fit the

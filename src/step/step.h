@@ -21,6 +21,8 @@ class PartialBuilder {
  public:
   virtual ~PartialBuilder() = default;
 
+  // Announces the shards that add_shard will probably get, in order. They stay valid while the builder exists.
+  virtual void announce_shards(std::span<const RowRange> /*shards*/) {}
   // Adds the rows of `shard`. May return what flush would. `next_shard` probably follows, and is empty if none does.
   virtual std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) = 0;
   // Removes and returns the encoded partial sum of the added shards, if there are any.

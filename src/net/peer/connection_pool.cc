@@ -10,7 +10,7 @@ namespace exactsplit {
 namespace {
 
 constexpr int kMaxConnectAttemptCount = 3;
-constexpr auto kChannelNames = std::to_array<std::string_view>({"control", "bulk", "small-job"});
+constexpr auto kChannelNames = std::to_array<std::string_view>({"control", "bulk", "small-job", "exchange"});
 
 }  // namespace
 

@@ -47,6 +47,7 @@ struct EventLoops {
   EventLoops(TransportState& state, const std::string& listen_address)
       : bulk(state, Channel::kBulk),
         small_jobs(state, Channel::kSmallJobs),
+        exchange(state, Channel::kExchange),
         control(state, Channel::kControl),
         acceptor(open_acceptor(control.context, listen_address)) {}
 
@@ -54,14 +55,16 @@ struct EventLoops {
     control.stop_thread();
     bulk.stop_thread();
     small_jobs.stop_thread();
+    exchange.stop_thread();
   }
 
   ChannelLoop& get_loop(Channel channel) {
-    return *std::array{&control, &bulk, &small_jobs}[static_cast<size_t>(channel)];
+    return *std::array{&control, &bulk, &small_jobs, &exchange}[static_cast<size_t>(channel)];
   }
 
   ChannelLoop bulk;
   ChannelLoop small_jobs;
+  ChannelLoop exchange;
   ChannelLoop control;  // Destroyed first, because its handlers can own a connection that has moved to another loop.
   TcpAcceptor acceptor;
 };
@@ -75,8 +78,9 @@ asio::awaitable<void> accept_connections(TransportState& state, EventLoops& loop
       retry_timer.expires_after(kAcceptRetryInterval);
       co_await retry_timer.async_wait();
     } else {
-      start_inbound_connection(state, std::move(socket),
-                               {&loops.control.context, &loops.bulk.context, &loops.small_jobs.context});
+      start_inbound_connection(
+          state, std::move(socket),
+          {&loops.control.context, &loops.bulk.context, &loops.small_jobs.context, &loops.exchange.context});
     }
     previous_error = error;
   }
@@ -116,6 +120,7 @@ void Transport::start(WorkerIdentity identity, TransportCallbacks callbacks) {
   loops.control.start_thread("net-control");
   loops.bulk.start_thread("net-bulk");
   loops.small_jobs.start_thread("net-small-jobs");
+  loops.exchange.start_thread("net-exchange");
 }
 
 void Transport::send_frame(const WorkerIdentity& peer, Channel channel, Bytes header, Bytes payload, uint64_t flow_id) {

@@ -12,8 +12,8 @@
 
 namespace exactsplit {
 
-enum class Channel : uint8_t { kControl, kBulk, kSmallJobs };
-constexpr size_t kChannelCount = 3;
+enum class Channel : uint8_t { kControl, kBulk, kSmallJobs, kExchange };
+constexpr size_t kChannelCount = 4;
 
 constexpr uint64_t kMaxFrameHeaderSize = uint64_t{1} << 30;
 constexpr uint64_t kMaxFramePayloadSize = uint64_t{1} << 31;

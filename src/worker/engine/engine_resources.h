@@ -2,6 +2,7 @@
 
 #include "cache/cache.h"
 #include "input/io/object_chunk_cache.h"
+#include "net/peer/transport.h"
 #include "worker/admission/job_classifier.h"
 #include "worker/admission/memory_budget.h"
 #include "worker/admission/resident_memory_monitor.h"
@@ -9,6 +10,7 @@
 #include "worker/engine/event_loop.h"
 #include "worker/engine/job_engine.h"
 #include "worker/engine/worker_list_cache.h"
+#include "worker/exchange/exchange_dispatcher.h"
 #include "worker/tasks/speed_recorder.h"
 #include "worker/tasks/task_pool.h"
 
@@ -24,6 +26,10 @@ struct EngineResources {
   ResidentMemoryMonitor resident_memory_monitor{cache, options.memory_limit};
   ObjectChunkCache object_chunk_cache{cache};
   SpeedRecorder speed_recorder;
+  ExchangeDispatcher exchange_dispatcher{
+      [this](const WorkerIdentity& peer, Bytes header, Bytes payload, uint64_t flow_id) {
+        services.transport.send_frame(peer, Channel::kExchange, std::move(header), std::move(payload), flow_id);
+      }};
   EventLoop event_loop;
   WorkerListCache worker_list_cache{services.worker_directory, event_loop, options.failure_timeout};
   ActivityArchive activity_archive{memory_budget.get_thread_count()};

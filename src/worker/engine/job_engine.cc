@@ -395,6 +395,8 @@ std::shared_ptr<void> JobEngine::try_reserve_request_memory(uint64_t size_bytes)
 bool JobEngine::is_queue_full() const { return implementation_->resources.memory_budget.is_queue_full(); }
 
 void JobEngine::handle_frame(const WorkerIdentity& sender, ByteView header, Bytes payload) {
+  if (is_exchange_header(header))
+    return implementation_->resources.exchange_dispatcher.handle_frame(sender, header, std::move(payload));
   ReceivedMessage received{.sender = sender, .payload = std::move(payload)};
   if (!received.message.ParseFromString(header)) {
     throw_internal("cannot decode a message of {} bytes from {}", header.size(), sender.api_address);
@@ -408,6 +410,7 @@ void JobEngine::handle_frame(const WorkerIdentity& sender, ByteView header, Byte
 
 void JobEngine::handle_connection_failure(const WorkerIdentity& peer, bool is_terminated, const std::string& error) {
   log_debug({}, "lost the link to {}: {}", peer.api_address, error);
+  implementation_->resources.exchange_dispatcher.handle_connection_failure(peer.incarnation);
   if (is_terminated) implementation_->resources.services.worker_directory.remove_lease(peer);
   implementation_->resources.event_loop.post_event([engine = implementation_.get(), peer, is_terminated, error] {
     engine->update_all_jobs([&](Participant& participant) {

@@ -49,7 +49,7 @@ void MessageSender::send_message(SendMessage action, const RunReport& report) {
 }
 
 void MessageSender::add_statistics(wire::MemberStatistics& statistics) const {
-  statistics.set_bytes_sent(bytes_sent_);
+  statistics.set_bytes_sent(statistics.bytes_sent() + bytes_sent_);
   statistics.set_messages_sent(messages_sent_);
 }
 

@@ -8,6 +8,7 @@
 #include "shard/bin_source.h"
 #include "store/s3_client.h"
 #include "worker/engine/crash_reporter.h"
+#include "worker/exchange/member_finder.h"
 #include "worker/runtime/log.h"
 
 namespace exactsplit {
@@ -60,7 +61,34 @@ struct StepExecutor::TileAccumulator {
 };
 
 StepExecutor::StepExecutor(EngineResources& resources, std::shared_ptr<JobLoader> loader, ExecutorCallbacks callbacks)
-    : resources_(resources), loader_(std::move(loader)), callbacks_(std::move(callbacks)) {}
+    : resources_(resources),
+      loader_(std::move(loader)),
+      callbacks_(std::move(callbacks)),
+      exchange_(resources.exchange_dispatcher,
+                {.job_key = loader_->get_job_id(),
+                 .thread_count = resources.memory_budget.get_thread_count(),
+                 // Half of the time after which a member that completes no task is evicted.
+                 .reply_timeout = 10 * resources.options.failure_timeout,
+                 .replanning_timeout = 2 * resources.options.failure_timeout,
+                 .run_handler = std::bind_front(&StepExecutor::run_handler, this)}) {}
+
+StepExecutor::~StepExecutor() {
+  exchange_.end_step();
+  exchange_.wait_for_handlers();
+}
+
+void StepExecutor::run_handler(const ExchangeHeader& request, const std::function<void()>& call) {
+  const ReadingScope scope(loader_->get_job_id(), request.shard, loader_->get_definition().get_record_checksum());
+  take_task_times();
+  try {
+    call();
+  } catch (const std::exception& exception) {
+    post_task_error({request.step.epoch, request.step.step_index}, exception, request.shard);
+    throw;
+  }
+  // The handler may have taken its CPU time from a task, which is no sign of a slow machine.
+  resources_.speed_recorder.record_task(0, take_task_times().cpu_seconds);
+}
 
 template <typename Lock>
 std::function<void()> StepExecutor::guard_task(typename Lock::mutex_type& mutex, StepToken token, RowRange shard,
@@ -78,6 +106,7 @@ std::function<void()> StepExecutor::guard_task(typename Lock::mutex_type& mutex,
 }
 
 void StepExecutor::post_task_error(StepToken token, const std::exception& exception, RowRange shard) {
+  if (dynamic_cast<const StepCancelledError*>(&exception) != nullptr) return;
   callbacks_.post_error(token, convert_to_error(exception), shard);
 }
 
@@ -104,6 +133,8 @@ void StepExecutor::record_task_times() {
 }
 
 void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
+  statistics.set_bytes_sent(statistics.bytes_sent() + exchange_.get_sent_bytes(TrafficKind::kRowState) +
+                            exchange_.get_sent_bytes(TrafficKind::kBlocks));
   statistics.set_task_seconds(task_seconds_);
   statistics.set_input_wait_seconds(input_wait_seconds_);
   statistics.set_stolen_task_seconds(stolen_task_seconds_);
@@ -115,7 +146,10 @@ void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
   }
 }
 
-void StepExecutor::cancel_tasks() { ++generation_; }
+void StepExecutor::cancel_tasks() {
+  ++generation_;
+  exchange_.end_step();
+}
 
 void StepExecutor::post_result(StepToken token, TaskResult result) const {
   callbacks_.post_reply([token, result = std::move(result)](Participant& participant) mutable {
@@ -133,10 +167,14 @@ void StepExecutor::start_action(const BeginEpoch& action) {
 
 void StepExecutor::start_action(PrepareStep action) {
   ++generation_;
+  const uint64_t exchange_generation = exchange_.end_step();
   const StepToken token = action.token;
   resources_.event_loop.run_blocking(guard_task<std::lock_guard<std::mutex>>(
-      preparation_mutex_, token, {}, [this, token, epoch = epoch_, decisions = std::move(action.decisions)] {
-        callbacks_.post_prepared_step(token, prepare_step(epoch, decisions));
+      preparation_mutex_, token, {}, [=, this, epoch = epoch_, decisions = std::move(action.decisions)] {
+        PreparedStep step = prepare_step(epoch, decisions);
+        exchange_.begin_step(exchange_generation, {token.epoch, token.step_index, epoch.plan->get_digest()},
+                             create_member_finder(epoch.plan, epoch.slot));
+        callbacks_.post_prepared_step(token, std::move(step));
       }));
 }
 
@@ -152,7 +190,10 @@ void StepExecutor::begin_epoch(const BeginEpoch& epoch) {
 
 PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions) {
   replace_read_plan(nullptr);
-  if (!context_) context_ = loader_->load_context(*epoch.plan, epoch.slot);
+  if (!context_) {
+    context_ = loader_->load_context(*epoch.plan, epoch.slot);
+    context_->exchange = &exchange_;
+  }
   if (std::exchange(recorded_epoch_, epoch.plan->get_epoch()) != epoch.plan->get_epoch()) {
     begin_epoch(epoch);
   }
@@ -197,6 +238,7 @@ void StepExecutor::replace_read_plan(std::shared_ptr<ReadPlan> plan) {
 
 // After an exception program_ is null, so the next call replays all decisions on a new program.
 void StepExecutor::advance_program(const DecisionLog& decisions) {
+  exchange_.wait_for_handlers();
   const std::lock_guard lock(step_mutex_);
   std::unique_ptr<JobProgram> program = std::move(program_);
   if (!program) {
@@ -254,6 +296,7 @@ bool StepExecutor::sum_shards(size_t first_shard_index, TileAccumulator& accumul
   const ComputeTile& action = accumulator.action;
   const Stopwatch stopwatch;
   const std::unique_ptr<PartialBuilder> builder = step_->create_builder(action.task);
+  builder->announce_shards(std::span(action.shards).subspan(first_shard_index));
   size_t shard_count = 0;
   bool is_preempted = false;
   for (size_t index = first_shard_index; index < action.shards.size(); index = accumulator.next_shard_index++) {

@@ -7,6 +7,7 @@
 
 #include "protocol/participant.h"
 #include "worker/engine/job_loader.h"
+#include "worker/exchange/job_exchange.h"
 
 namespace exactsplit {
 
@@ -26,6 +27,7 @@ struct ExecutorCallbacks {
 class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
  public:
   StepExecutor(EngineResources& resources, std::shared_ptr<JobLoader> loader, ExecutorCallbacks callbacks);
+  ~StepExecutor();
 
   void start_action(const BeginEpoch& action);
   void start_action(CancelTasks /*action*/) { cancel_tasks(); }
@@ -55,6 +57,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   void submit_task(Activity activity, StepToken token, const TileTask& task, RowRange shard, std::function<void()> work,
                    TaskRank rank = TaskRank::kTile);
   void post_task_error(StepToken token, const std::exception& exception, RowRange shard);
+  void run_handler(const ExchangeHeader& request, const std::function<void()>& call);
   void record_task_times();
   void post_result(StepToken token, TaskResult result) const;
   // Returns the ReadPlan's task index for each shard of `action`, and skips the announced tasks that it omits.
@@ -74,6 +77,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   EngineResources& resources_;
   std::shared_ptr<JobLoader> loader_;
   ExecutorCallbacks callbacks_;
+  JobExchange exchange_;
   BeginEpoch epoch_;
   std::atomic<uint64_t> generation_ = 0;  // Increases whenever earlier tasks become outdated.
   std::atomic<double> task_seconds_ = 0;

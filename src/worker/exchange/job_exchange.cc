@@ -1,0 +1,184 @@
+#include "worker/exchange/job_exchange.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/hash.h"
+#include "input/io/read_statistics.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr std::chrono::milliseconds kUnknownJobRetryDelay{20};
+
+}  // namespace
+
+// One request. It follows the step into later epochs. The exchange's mutex guards its members.
+class JobExchange::Call final : public PendingReply {
+ public:
+  Call(JobExchange& exchange, const ExchangeMethod& method, const RequestTarget& target, ByteView argument)
+      : exchange_(exchange),
+        target_(target),
+        argument_(argument),
+        header_{.job_key = exchange.options_.job_key,
+                .method_name = method.name,
+                .shard = target.shard,
+                .argument_checksum = compute_checksum(argument)} {
+    const std::scoped_lock lock(exchange_.mutex_);
+    header_.request_id = ++exchange_.last_request_id_;
+    if (exchange_.step_) start_request();
+    exchange_.calls_[header_.request_id] = this;
+  }
+
+  ~Call() override {
+    const std::scoped_lock lock(exchange_.mutex_);
+    exchange_.calls_.erase(header_.request_id);
+  }
+
+  std::optional<Bytes> wait_for_reply() override {
+    const InputWaitScope wait_scope;
+    std::unique_lock lock(exchange_.mutex_);
+    while (!is_finished_) {
+      if (!exchange_.step_) throw StepCancelledError();
+      const Clock::time_point now = Clock::now();
+      if (generation_ != exchange_.generation_) {
+        start_request();
+      } else if (const Clock::time_point deadline = get_deadline(); now >= deadline) {
+        exchange_.record_failure(peer_.incarnation, now);
+        is_finished_ = true;
+      } else if (retry_time_ && now >= *retry_time_) {
+        transmit_request();
+      } else {
+        state_changed_.wait_until(lock, std::min(deadline, retry_time_.value_or(deadline)));
+      }
+    }
+    return std::move(reply_);
+  }
+
+  // The remaining methods require the exchange's mutex.
+
+  void notify_waiter() { state_changed_.notify_all(); }
+
+  void handle_response(ExchangeFrame response) {
+    const ExchangeFrameKind kind = std::exchange(response.header.kind, ExchangeFrameKind::kRequest);
+    if (is_finished_ || response.header != header_ || response.peer.incarnation != peer_.incarnation) return;
+    const Clock::time_point now = Clock::now();
+    if (kind == ExchangeFrameKind::kUnknownJob) {
+      retry_time_ = now + kUnknownJobRetryDelay;
+    } else if (kind == ExchangeFrameKind::kFailed) {
+      if (generation_ == exchange_.generation_)
+        exchange_.record_failure(peer_.incarnation, now + exchange_.options_.replanning_timeout);
+    } else {
+      exchange_.peers_[peer_.incarnation].last_response_time = now;
+      if (kind == ExchangeFrameKind::kReply) reply_ = std::move(response.payload);
+      is_finished_ = true;
+    }
+    notify_waiter();
+  }
+
+ private:
+  void start_request() {
+    generation_ = exchange_.generation_;
+    header_.step = *exchange_.step_;
+    start_time_ = Clock::now();
+    const std::optional<WorkerIdentity> peer = exchange_.find_member_(target_);
+    if (peer) peer_ = *peer;
+    is_finished_ = !peer || get_deadline() <= start_time_;
+    if (!is_finished_) transmit_request();
+  }
+
+  void transmit_request() {
+    retry_time_.reset();
+    exchange_.send_frame({peer_, header_, argument_}, TrafficKind::kRowState);
+  }
+
+  [[nodiscard]] Clock::time_point get_deadline() const {
+    const PeerState& state = exchange_.peers_[peer_.incarnation];
+    return std::min(std::max(start_time_, state.last_response_time) + exchange_.options_.reply_timeout,
+                    state.failure_deadline.value_or(Clock::time_point::max()));
+  }
+
+  JobExchange& exchange_;
+  const RequestTarget target_;
+  const Bytes argument_;
+  ExchangeHeader header_;
+  std::optional<uint64_t> generation_;  // In which the request was sent.
+  WorkerIdentity peer_;
+  Clock::time_point start_time_;
+  std::optional<Clock::time_point> retry_time_;
+  bool is_finished_ = false;
+  std::optional<Bytes> reply_;
+  std::condition_variable state_changed_;
+};
+
+JobExchange::JobExchange(ExchangeDispatcher& dispatcher, Options options)
+    : dispatcher_(dispatcher),
+      options_(std::move(options)),
+      server_({options_.thread_count, std::bind_front(&JobExchange::send_frame, this), options_.run_handler}) {
+  dispatcher_.add_receiver(options_.job_key, *this);
+}
+
+JobExchange::~JobExchange() {
+  dispatcher_.remove_receiver(*this);
+  end_step();
+}
+
+uint64_t JobExchange::end_step() {
+  const std::scoped_lock lock(mutex_);
+  step_.reset();
+  server_.end_step();
+  for (const auto& [request_id, call] : calls_) call->notify_waiter();
+  return ++generation_;
+}
+
+void JobExchange::begin_step(uint64_t generation, const StepIdentity& step, MemberFinder find_member) {
+  const std::scoped_lock lock(mutex_);
+  if (generation != generation_) return;
+  step_ = step;
+  find_member_ = std::move(find_member);
+  peers_.clear();
+  server_.begin_step(step);
+}
+
+std::shared_ptr<void> JobExchange::register_handler(const ExchangeMethod& method, const Handler& handler) {
+  server_.add_handler(method, handler);
+  return {this, [name = method.name](JobExchange* exchange) { exchange->server_.remove_handler(name); }};
+}
+
+bool JobExchange::is_remote(const RequestTarget& target) const {
+  const std::scoped_lock lock(mutex_);
+  return find_member_ && find_member_(target).has_value();
+}
+
+std::unique_ptr<PendingReply> JobExchange::send_request(const ExchangeMethod& method, const RequestTarget& target,
+                                                        ByteView argument) {
+  // A handler that would have to wait for its own level computes the data itself.
+  const std::optional<RequestLevel> thread_level = RequestServer::get_thread_level();
+  if ((thread_level && method.level >= *thread_level) || !is_remote(target)) return nullptr;
+  return std::make_unique<Call>(*this, method, target, argument);
+}
+
+void JobExchange::send_frame(ExchangeFrame frame, TrafficKind kind) {
+  sent_bytes_[static_cast<size_t>(kind)] += dispatcher_.send_frame(std::move(frame));
+}
+
+void JobExchange::handle_frame(ExchangeFrame frame) {
+  if (frame.header.kind == ExchangeFrameKind::kRequest) return server_.handle_request(std::move(frame));
+  const std::scoped_lock lock(mutex_);
+  if (const auto entry = calls_.find(frame.header.request_id); entry != calls_.end())
+    entry->second->handle_response(std::move(frame));
+}
+
+void JobExchange::handle_connection_failure(Incarnation peer) {
+  const std::scoped_lock lock(mutex_);
+  if (peers_.contains(peer)) record_failure(peer, Clock::now() + options_.replanning_timeout);
+}
+
+void JobExchange::record_failure(Incarnation peer, Clock::time_point deadline) {
+  std::optional<Clock::time_point>& failure_deadline = peers_[peer].failure_deadline;
+  if (failure_deadline && *failure_deadline <= deadline) return;
+  failure_deadline = deadline;
+  for (const auto& [request_id, call] : calls_) call->notify_waiter();
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,142 @@
+#include "worker/exchange/request_server.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <system_error>
+#include <tuple>
+#include <utility>
+
+namespace exactsplit {
+namespace {
+
+thread_local std::optional<RequestLevel> thread_level;
+
+bool is_earlier(const StepIdentity& left, const StepIdentity& right) {
+  return std::tie(left.epoch, left.step_index) < std::tie(right.epoch, right.step_index);
+}
+
+// Such requests usually wait for one computation, so serving both at once would only occupy a thread.
+bool needs_same_data(const ExchangeFrame& left, const ExchangeFrame& right) {
+  return left.header.shard == right.header.shard && left.header.argument_checksum == right.header.argument_checksum &&
+         left.header.method_name == right.header.method_name;
+}
+
+}  // namespace
+
+std::optional<RequestLevel> RequestServer::get_thread_level() { return thread_level; }
+
+RequestServer::~RequestServer() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+  }
+  for (Level& level : levels_) {
+    level.request_available.notify_all();
+    for (std::thread& thread : level.threads) thread.join();
+  }
+}
+
+void RequestServer::add_handler(const ExchangeMethod& method, MemberExchange::Handler handler) {
+  const std::scoped_lock lock(mutex_);
+  if (!methods_.try_emplace(method.name, method, std::move(handler)).second)
+    throw_internal("cannot register method_name={:?}: it already has a handler", method.name);
+}
+
+void RequestServer::remove_handler(const std::string& method_name) {
+  const std::scoped_lock lock(mutex_);
+  methods_.erase(method_name);
+}
+
+void RequestServer::begin_step(const StepIdentity& step) {
+  const std::scoped_lock lock(mutex_);
+  step_ = step;
+  is_step_running_ = true;
+  for (ExchangeFrame& request : std::exchange(early_requests_, {})) queue_request(std::move(request));
+}
+
+void RequestServer::end_step() {
+  const std::scoped_lock lock(mutex_);
+  is_step_running_ = false;
+  for (Level& level : levels_) {
+    for (ExchangeFrame& request : std::exchange(level.waiting_requests, {})) queue_request(std::move(request));
+  }
+}
+
+void RequestServer::wait_for_handlers() {
+  std::unique_lock lock(mutex_);
+  handler_returned_.wait(lock, [this] {
+    return std::ranges::all_of(levels_, [](const Level& level) { return level.running_requests.empty(); });
+  });
+}
+
+void RequestServer::handle_request(ExchangeFrame request) {
+  const std::scoped_lock lock(mutex_);
+  queue_request(std::move(request));
+}
+
+void RequestServer::send_status(const ExchangeFrame& request, ExchangeFrameKind kind) const {
+  ExchangeFrame response{request.peer, request.header};
+  response.header.kind = kind;
+  options_.send_response(std::move(response), TrafficKind::kRowState);
+}
+
+void RequestServer::queue_request(ExchangeFrame request) {
+  const StepIdentity& step = request.header.step;
+  if (is_earlier(step_, step) || (step == step_ && !is_step_running_))
+    return early_requests_.push_back(std::move(request));
+  if (step != step_) return send_status(request, ExchangeFrameKind::kFailed);
+  const auto entry = methods_.find(request.header.method_name);
+  if (entry == methods_.end()) return send_status(request, ExchangeFrameKind::kDeclined);
+  const RequestLevel level_id = entry->second.description.level;
+  Level& level = levels_[static_cast<size_t>(level_id)];
+  const size_t request_count = level.waiting_requests.size() + level.running_requests.size() + 1;
+  if (level.threads.size() < std::min(options_.thread_count, request_count)) {
+    try {
+      level.threads.emplace_back(&RequestServer::serve_requests, this, level_id);
+    } catch (const std::system_error&) {
+      if (level.threads.empty()) return send_status(request, ExchangeFrameKind::kDeclined);
+    }
+  }
+  level.waiting_requests.push_back(std::move(request));
+  level.request_available.notify_one();
+}
+
+void RequestServer::serve_requests(RequestLevel level_id) {
+  ::pthread_setname_np(::pthread_self(), "exchange");
+  thread_level = level_id;
+  Level& level = levels_[static_cast<size_t>(level_id)];
+  std::unique_lock lock(mutex_);
+  while (!is_stopping_) {
+    const auto request = std::ranges::find_if(level.waiting_requests, [&](const ExchangeFrame& candidate) {
+      return std::ranges::none_of(level.running_requests,
+                                  [&](const ExchangeFrame& other) { return needs_same_data(candidate, other); });
+    });
+    if (request == level.waiting_requests.end()) {
+      level.request_available.wait(lock);
+      continue;
+    }
+    level.running_requests.splice(level.running_requests.end(), level.waiting_requests, request);
+    const Method& method = methods_.at(request->header.method_name);
+    lock.unlock();
+    serve_request(method, *request);
+    lock.lock();
+    level.running_requests.erase(request);
+    handler_returned_.notify_all();
+  }
+}
+
+void RequestServer::serve_request(const Method& method, const ExchangeFrame& request) const {
+  std::optional<Bytes> reply;
+  try {
+    options_.run_handler(request.header, [&] { reply = method.handler(request.header.shard, request.payload); });
+  } catch (const std::exception&) {
+    return send_status(request, ExchangeFrameKind::kFailed);
+  }
+  if (!reply) return send_status(request, ExchangeFrameKind::kDeclined);
+  ExchangeFrame response{request.peer, request.header, std::move(*reply)};
+  response.header.kind = ExchangeFrameKind::kReply;
+  options_.send_response(std::move(response), method.description.traffic_kind);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <functional>
+#include <list>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "step/member_exchange.h"
+#include "worker/exchange/exchange_dispatcher.h"
+
+namespace exactsplit {
+
+// Runs the handlers of one job for the requests of other members. It has its own threads, because all compute threads
+// may be waiting for replies. Requests for a later step wait until that begins. Thread-safe.
+class RequestServer {
+ public:
+  struct Options {
+    size_t thread_count = 1;  // For each RequestLevel. They start when they are first needed.
+    std::function<void(ExchangeFrame response, TrafficKind kind)> send_response;
+    // Wraps each call of a handler. An exception of `call` must pass through it.
+    std::function<void(const ExchangeHeader& request, const std::function<void()>& call)> run_handler;
+  };
+
+  explicit RequestServer(Options options) : options_(std::move(options)) {}
+  // Waits for the running handlers.
+  ~RequestServer();
+
+  void add_handler(const ExchangeMethod& method, MemberExchange::Handler handler);
+  void remove_handler(const std::string& method_name);
+
+  void begin_step(const StepIdentity& step);
+  // Starts no handler until the next begin_step.
+  void end_step();
+  // Blocks until no handler runs.
+  void wait_for_handlers();
+
+  void handle_request(ExchangeFrame request);
+
+  // Returns the level of the handler that the calling thread runs, if it does.
+  static std::optional<RequestLevel> get_thread_level();
+
+ private:
+  struct Method {
+    ExchangeMethod description;
+    MemberExchange::Handler handler;
+  };
+
+  struct Level {
+    std::list<ExchangeFrame> waiting_requests;
+    std::list<ExchangeFrame> running_requests;
+    std::vector<std::thread> threads;
+    std::condition_variable request_available;
+  };
+
+  void serve_requests(RequestLevel level_id);
+  void serve_request(const Method& method, const ExchangeFrame& request) const;
+  void send_status(const ExchangeFrame& request, ExchangeFrameKind kind) const;
+  // Requires mutex_.
+  void queue_request(ExchangeFrame request);
+
+  const Options options_;
+  std::mutex mutex_;
+  std::condition_variable handler_returned_;
+  std::map<std::string, Method> methods_;
+  StepIdentity step_;  // The latest that has begun.
+  bool is_step_running_ = false;
+  bool is_stopping_ = false;
+  std::vector<ExchangeFrame> early_requests_;
+  std::array<Level, 2> levels_;  // By RequestLevel.
+};
+
+}  // namespace exactsplit
