@@ -79,15 +79,12 @@ StepExecutor::~StepExecutor() {
 
 void StepExecutor::run_handler(const ExchangeHeader& request, const std::function<void()>& call) {
   const ReadingScope scope(loader_->get_job_id(), request.shard, loader_->get_definition().get_record_checksum());
-  take_task_times();
   try {
     call();
   } catch (const std::exception& exception) {
     post_task_error({request.step.epoch, request.step.step_index}, exception, request.shard);
     throw;
   }
-  // The handler may have taken its CPU time from a task, which is no sign of a slow machine.
-  resources_.speed_recorder.record_task(0, take_task_times().cpu_seconds);
 }
 
 template <typename Lock>

@@ -1,20 +1,16 @@
 #include "worker/exchange/member_finder.h"
 
-#include <map>
-#include <utility>
+#include <vector>
 
 namespace exactsplit {
 
 MemberFinder create_member_finder(const PlanPointer& plan, Slot own_slot) {
-  std::map<uint64_t, Slot> slots_by_end_row;
-  for (Slot slot = 0; std::cmp_less(slot, plan->get_content().slots_size()); ++slot) {
-    for (const RowRange rows : plan->list_rows(slot)) slots_by_end_row[rows.end] = slot;
-  }
-  return [plan, own_slot, slots_by_end_row = std::move(slots_by_end_row)](
-             const RequestTarget& target) -> std::optional<WorkerIdentity> {
-    const auto entry = slots_by_end_row.upper_bound(target.shard.begin);
-    if (entry == slots_by_end_row.end() || target.column_group || entry->second == own_slot) return std::nullopt;
-    return plan->get_identity(entry->second);
+  return [plan, own_slot](const RequestTarget& target) -> std::optional<WorkerIdentity> {
+    std::vector<Slot> slots = target.column_group ? plan->list_holders(target.shard.begin, *target.column_group)
+                                                  : std::vector{plan->find_row_member(target.shard.begin)};
+    std::erase(slots, own_slot);
+    if (target.holder_index >= slots.size()) return std::nullopt;
+    return plan->get_identity(slots[target.holder_index]);
   };
 }
 
