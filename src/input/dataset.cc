@@ -26,6 +26,7 @@
 #include "input/parquet/parquet_source.h"
 #include "input/parquet/table_columns.h"
 #include "input/paths/file_uri.h"
+#include "input/stripe_map.h"
 #include "input/synthetic/synthetic_source.h"
 #include "model/reader_rules.h"
 
@@ -144,6 +145,7 @@ class Dataset::Implementation {
         empty_files_.emplace_back(&file, ColumnNames(file.column_names));
       }
     }
+    shared_rules_digest_ = compute_shared_rules_digest();
   }
 
  private:
@@ -202,8 +204,8 @@ class Dataset::Implementation {
     throw_missing_column(*inventory_, file, column_name);
   }
 
-  // Every read checks the columns of the files without rows, so they are among the rules.
-  [[nodiscard]] std::string compute_read_rules_digest(const Settings& settings) const {
+  // Covers the rules of all columns. Every read checks the columns of the files without rows, so they are among them.
+  [[nodiscard]] std::string compute_shared_rules_digest() const {
     std::set<Bytes> empty_schemas;
     for (const auto& [file, names] : empty_files_) {
       ByteWriter schema;
@@ -215,17 +217,22 @@ class Dataset::Implementation {
     ByteWriter writer;
     writer.write_varint(inventory_->reader_version);
     writer.write_fixed(uses_offset_indices_);
-    writer.write_fixed(checked_partition_names_.empty());
-    writer.write_string(compute_cell_rules_digest(settings));
     // From reader version 4, the number format also applies to the texts of Parquet files and directories.
     const NumberFormat& number_format = csv_options_.syntax.number_format;
     writer.write_fixed(number_format.decimal_separator);
     writer.write_fixed(number_format.thousands_separator.value_or('\0'));
     writer.write_varint(number_format.symbols.size());
     for (const std::string& symbol : number_format.symbols) writer.write_string(symbol);
-    writer.write_varint(optional_columns_.size());
-    for (const std::string& name : optional_columns_) writer.write_string(name);
     for (const Bytes& schema : empty_schemas) writer.write_string(schema);
+    return compute_sha256(writer.take_bytes());
+  }
+
+  [[nodiscard]] std::string compute_read_rules_digest(const Settings& settings) const {
+    ByteWriter writer;
+    writer.write_string(shared_rules_digest_);
+    writer.write_fixed(checked_partition_names_.empty());
+    writer.write_string(compute_cell_rules_digest(settings));
+    for (const std::string& name : optional_columns_) writer.write_string(name);
     return compute_sha256(writer.take_bytes());
   }
 
@@ -317,10 +324,16 @@ class Dataset::Implementation {
         const std::span<const uint8_t> classes = filtered_rows != nullptr
                                                      ? filtered_rows->classes.subspan(offset, slice.rows.size())
                                                      : std::span<const uint8_t>();
+        RangeSet skipped_rows;
+        RangeSet* const ignored_offsets = filtered_rows != nullptr ? filtered_rows->ignored_offsets : nullptr;
         const bool has_column =
-            source != nullptr
-                ? source->read_column(slice, column_name, sink)
-                : parquet_source_.read_column({slice, classes, read.get(), accepts_local_times}, column_name, sink);
+            source != nullptr ? source->read_column(slice, column_name, sink)
+                              : parquet_source_.read_column({slice, classes, read.get(), accepts_local_times,
+                                                             ignored_offsets != nullptr ? &skipped_rows : nullptr},
+                                                            column_name, sink);
+        for (const Range range : skipped_rows.get_ranges())
+          ignored_offsets->insert(
+              Range{offset + range.begin - slice.rows.begin, offset + range.end - slice.rows.begin});
         if (has_column) {
           stored_slices.push_back(slice);
           continue;
@@ -356,6 +369,7 @@ class Dataset::Implementation {
   ColumnNames column_order_;
   std::set<std::string> optional_columns_;
   std::string schema_digest_;  // Empty unless the files are a table.
+  std::string shared_rules_digest_;
   bool ignores_uncounted_files_;
   bool is_remote_ = false;
   std::vector<uint64_t> first_rows_ = {0};  // For each file, and then the row count.
@@ -364,6 +378,8 @@ class Dataset::Implementation {
   std::vector<std::pair<const InputFile*, ColumnNames>> empty_files_;
   std::shared_mutex identity_mutex_;
   std::map<RowRange, std::shared_ptr<const RowIdentity>> identities_;
+  std::once_flag stripes_flag_;
+  std::optional<StripeMap> stripes_;
   std::once_flag file_indices_flag_;
   std::unordered_map<uint64_t, size_t> file_indices_;  // By compute_file_checksum.
 };
@@ -433,6 +449,38 @@ CellRules Dataset::get_cell_rules(const std::string& column_name) const {
       reader_rules::kMissingSpellings.applies_to(get_reader_version()) && rules.type.kind == TypeKind::kUndeclared;
   if (rules.checks_missing_spellings) rules.number_format = &get_number_format();
   return rules;
+}
+
+Bytes Dataset::encode_column_rules(const std::string& column_name) const {
+  const CellRules rules = get_cell_rules(column_name);
+  ByteWriter writer;
+  writer.write_string(implementation_->shared_rules_digest_);
+  writer.write_string(column_name);
+  writer.write_fixed(implementation_->optional_columns_.contains(column_name));
+  // The checks of a partition column depend on the directories of all files, and on the job.
+  writer.write_string(implementation_->checked_partition_names_.contains(column_name)
+                          ? get_numbering_digest() + read_rules_digest_
+                          : "");
+  writer.write_fixed(settings_->types.contains(column_name));
+  writer.write_varint(static_cast<uint64_t>(rules.type.kind));
+  writer.write_string(rules.type.date_format);
+  writer.write_fixed(rules.type.is_added_to_policy);
+  writer.write_fixed(rules.normalizes_categories);
+  writer.write_varint(rules.missing_texts.size());
+  for (const std::string& text : rules.missing_texts) writer.write_string(text);
+  return writer.take_bytes();
+}
+
+const StripeMap& Dataset::get_stripes() const {
+  std::call_once(implementation_->stripes_flag_, [this] { implementation_->stripes_.emplace(get_inventory().files); });
+  return *implementation_->stripes_;
+}
+
+uint32_t Dataset::get_column_group(const std::string& column_name) const {
+  constexpr uint32_t kGroupColumnCount = 8;
+  constexpr uint32_t kHashedGroupCount = 256;
+  const std::span<const uint32_t> matches = implementation_->column_order_.find_all_indices(column_name);
+  return matches.empty() ? compute_checksum(column_name) % kHashedGroupCount : matches.front() / kGroupColumnCount;
 }
 
 const NumberFormat& Dataset::get_number_format() const { return implementation_->csv_options_.syntax.number_format; }

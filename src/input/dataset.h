@@ -19,6 +19,7 @@ namespace exactsplit {
 class ColumnSink;
 class JobCache;
 class ReadPipeline;
+class StripeMap;
 struct Job;
 struct NumberFormat;
 struct ReadCounters;
@@ -74,6 +75,8 @@ class Dataset {
   [[nodiscard]] const Inventory& get_inventory() const;
   // With a RowIdentity and a column name, this determines the values and whether a read is refused.
   [[nodiscard]] const std::string& get_read_rules_digest() const { return read_rules_digest_; }
+  // The same for one column, without the rules of the others.
+  [[nodiscard]] Bytes encode_column_rules(const std::string& column_name) const;
   [[nodiscard]] uint32_t get_reader_version() const;
   [[nodiscard]] const NumberFormat& get_number_format() const;
   // Returns whether any file is on S3.
@@ -89,6 +92,12 @@ class Dataset {
   [[nodiscard]] RangeSet find_changed_rows(const RangeSet& rows) const;
   // Returns those of `rows` in local:// files whose read has just failed. Does not block.
   [[nodiscard]] RangeSet find_failed_rows(RowRange rows) const;
+
+  // The first call takes time in proportion to the files.
+  [[nodiscard]] const StripeMap& get_stripes() const;
+  // Returns a number that up to 8 adjacent columns of the inventory's column_order share, or else a hash of the name
+  // below 256. It is equal on all workers, whichever columns their jobs use.
+  [[nodiscard]] uint32_t get_column_group(const std::string& column_name) const;
 
   // The first call for `rows` takes time in proportion to their files.
   [[nodiscard]] std::shared_ptr<const RowIdentity> identify_rows(RowRange rows) const;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <map>
+#include <numeric>
 
 #include "binning/categorical_binner.h"
 #include "binning/numeric_binner.h"
@@ -328,6 +330,41 @@ void BinSource::read_selected_bins(RowRange shard, const ManifestColumn& column,
     if (observe) observe(bins);
     consume(selection.select_values(std::exchange(row, row + bins.size()), bins, selected_bins.data()));
   });
+}
+
+std::vector<uint32_t> BinSource::list_row_offsets(RowRange shard) const {
+  std::vector<uint32_t> offsets(count_rows(shard));
+  std::iota(offsets.begin(), offsets.end(), 0);
+  return offsets;
+}
+
+bool BinSource::has_blocks(RowRange shard, const ManifestColumn& column) const {
+  return cache_.contains_entry(get_column_key(shard, column));
+}
+
+void BinSource::prepare_blocks(RowRange shard, const ManifestColumn& column) const {
+  if (has_blocks(shard, column)) return;
+  store_column(shard, column, /*is_cached=*/true,
+               [&](const BinConsumer& consume) { bin_input(shard, column, nullptr, consume); });
+}
+
+Bytes BinSource::export_blocks(RowRange shard, ColumnSpan columns) const {
+  ByteWriter writer;
+  for (const ManifestColumn* column : columns) {
+    const SharedBuffer buffer = get_column(shard, *column, Reuse::kUnlikely).buffer;
+    writer.write_string({reinterpret_cast<const char*>(buffer->data()), buffer->size()});
+  }
+  return writer.take_bytes();
+}
+
+void BinSource::import_blocks(RowRange shard, ColumnSpan columns, ByteView encoded) const {
+  ByteReader reader(encoded);
+  for (const ManifestColumn* column : columns) {
+    const ByteView content = reader.read_string();
+    Buffer buffer = cache_.allocate_buffer(content.size());
+    std::memcpy(buffer.data(), content.data(), content.size());
+    cache_.insert_buffer(get_column_key(shard, *column), std::move(buffer), SpillPolicy::kAllowed);
+  }
 }
 
 std::string BinSource::compute_rules_digest(ColumnSpan columns) const {

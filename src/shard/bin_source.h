@@ -60,6 +60,19 @@ class BinSource {
   [[nodiscard]] size_t count_rows(RowRange shard) const;
   [[nodiscard]] std::shared_ptr<const RowClasses> get_classes(RowRange shard) const;
 
+  // Returns `values`, which has one element for each row that `shard` stands for, in counting order: that of
+  // get_classes, list_strata and all bins. It is equal on all workers, except among the rows of a stripe that are all
+  // filtered.
+  template <typename Value>
+  [[nodiscard]] std::vector<Value> order_rows(RowRange shard, std::span<const Value> values) const {
+    std::vector<Value> ordered_values;
+    ordered_values.reserve(values.size());
+    for (const uint32_t offset : list_row_offsets(shard)) ordered_values.push_back(values[offset]);
+    return ordered_values;
+  }
+  // Returns, in counting order, each row's index among the rows that `shard` stands for.
+  [[nodiscard]] std::vector<uint32_t> list_row_offsets(RowRange shard) const;
+
   // Sets the job's strata, in byte order. Call it between steps.
   void set_stratum_texts(std::vector<std::string> texts) { stratum_texts_ = std::move(texts); }
   [[nodiscard]] const std::vector<std::string>& get_stratum_texts() const { return stratum_texts_; }
@@ -88,6 +101,15 @@ class BinSource {
 
   // Bins and caches a column whose `values`, one for each row of `shard`, are already in memory.
   void insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const;
+
+  // Returns whether this worker has the column's blocks for all rows of `shard`. Performs no I/O.
+  [[nodiscard]] bool has_blocks(RowRange shard, const ManifestColumn& column) const;
+  // Builds and keeps the column's missing blocks, whatever the job's policy for keeping them is.
+  void prepare_blocks(RowRange shard, const ManifestColumn& column) const;
+  // Returns the blocks of `columns`, and what else reading them needs. Builds those that this worker lacks.
+  [[nodiscard]] Bytes export_blocks(RowRange shard, ColumnSpan columns) const;
+  // Keeps the result of export_blocks for equal arguments, if there is room. Throws kInternal if it is malformed.
+  void import_blocks(RowRange shard, ColumnSpan columns, ByteView encoded) const;
 
  private:
   [[nodiscard]] std::vector<uint8_t> select_sampled_rows(RowRange shard, std::span<const uint8_t> row_values) const;

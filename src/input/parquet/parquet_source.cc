@@ -236,6 +236,7 @@ void ParquetSource::read_stored_column(const ParquetSliceRead& request, const Pa
     check_sink_accepts(cell_sink, get_value_type(type), column_name, reader.get_uri());
     // A legacy calendar is also refused in filtered rows.
     const RangeSet selected_rows = calendar_sink ? RangeSet(slice.rows) : select_read_rows(request, footer);
+    if (request.skipped_rows != nullptr) *request.skipped_rows = RangeSet(slice.rows).compute_difference(selected_rows);
     uint64_t end_row = slice.rows.begin;
     for (const Range rows : selected_rows.get_ranges()) {
       append_missing(rows.begin - std::exchange(end_row, rows.end), sink);

@@ -21,6 +21,7 @@ struct ParquetSliceRead {
   ReadPipeline::Read* read;          // The result of start_read.
   // Whether a table's timestamp partition value without a time zone is read as its text. A check only groups by it.
   bool accepts_local_times = false;
+  RangeSet* skipped_rows = nullptr;  // If set, it receives the file's rows that were not read, because of `classes`.
 };
 
 // Reads an inventory's Parquet files. Each footer is parsed once and kept in the cache. In a table, columns have

@@ -1,0 +1,85 @@
+#include "input/stripe_map.h"
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+
+#include "common/hash.h"
+
+namespace exactsplit {
+namespace {
+
+// A partition with this many rows shares no stripe with another, so pruning other partitions does not change them.
+constexpr uint64_t kMinSeparatePartitionRows = uint64_t{1} << 15;
+constexpr uint64_t kRequiredRank = 0;
+
+// The first row of a file. Of several boundaries, the one with the least rank ends a stripe first.
+struct Boundary {
+  uint64_t row = 0;
+  uint64_t rank = 0;
+};
+
+std::string_view get_directory(std::string_view uri) { return uri.substr(0, uri.rfind('/')); }
+
+bool is_same_partition(const InputFile& left, const InputFile& right) {
+  return get_directory(left.uri) == get_directory(right.uri) && left.constants == right.constants;
+}
+
+// Returns the boundary of each file with rows, and then the end of the rows.
+std::vector<Boundary> list_boundaries(std::span<const InputFile> files) {
+  std::vector<Boundary> boundaries;
+  const InputFile* previous = nullptr;
+  size_t partition_index = 0;
+  uint64_t row = 0;
+  const auto end_partition = [&] {
+    if (row - boundaries[partition_index].row >= kMinSeparatePartitionRows)
+      boundaries[partition_index].rank = boundaries.back().rank = kRequiredRank;
+    partition_index = boundaries.size() - 1;
+  };
+  for (const InputFile& file : files) {
+    if (file.row_count == 0) continue;
+    const bool is_required = previous == nullptr || std::max(previous->row_count, file.row_count) > kMaxStripeRows;
+    boundaries.push_back({row, is_required ? kRequiredRank : compute_checksum(file.uri) | 1});
+    if (previous != nullptr && !is_same_partition(*previous, file)) end_partition();
+    previous = &file;
+    row += file.row_count;
+  }
+  boundaries.push_back({row, kRequiredRank});
+  end_partition();
+  return boundaries;
+}
+
+}  // namespace
+
+// Splitting the rows recursively at the least rank uses a boundary if the nearest lesser ones are too far apart.
+StripeMap::StripeMap(std::span<const InputFile> files) {
+  const std::vector<Boundary> boundaries = list_boundaries(files);
+  std::vector<Boundary> ascending_ranks;
+  for (const Boundary& boundary : boundaries) {
+    while (!ascending_ranks.empty() && ascending_ranks.back().rank > boundary.rank) {
+      const uint64_t row = ascending_ranks.back().row;
+      ascending_ranks.pop_back();
+      if (boundary.row - ascending_ranks.back().row > kMaxStripeRows) group_bounds_.push_back(row);
+    }
+    ascending_ranks.push_back(boundary);
+    if (boundary.rank == kRequiredRank) group_bounds_.push_back(boundary.row);
+  }
+  std::ranges::sort(group_bounds_);
+}
+
+RowRange StripeMap::find_stripe(uint64_t row) const {
+  const auto group_end = std::ranges::upper_bound(group_bounds_, row);
+  if (group_end == group_bounds_.end())
+    throw_internal("cannot find the stripe of row {}: row_count={}", row, group_bounds_.back());
+  const uint64_t begin = row - (row - group_end[-1]) % kMaxStripeRows;
+  return {begin, std::min(begin + kMaxStripeRows, *group_end)};
+}
+
+std::vector<RowRange> StripeMap::split_rows(RowRange rows) const {
+  std::vector<RowRange> pieces;
+  for (; !rows.empty(); rows.begin = pieces.back().end)
+    pieces.push_back(find_stripe(rows.begin).compute_intersection(rows));
+  return pieces;
+}
+
+}  // namespace exactsplit

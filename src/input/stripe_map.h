@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/range_set.h"
+#include "input/inventory/input_file.h"
+
+namespace exactsplit {
+
+inline constexpr uint64_t kMaxStripeRows = uint64_t{1} << 18;
+
+// Partitions the rows of files into stripes of at most kMaxStripeRows consecutive rows, whose bounds depend only on the
+// files (journal/blocks.md). A larger file is cut at multiples of kMaxStripeRows from its first row. Smaller files are
+// grouped at boundaries that their URIs select, so adding or removing one changes only the stripes next to it. Memory
+// follows the number of files, not of stripes. Immutable.
+class StripeMap {
+ public:
+  // `files` number their rows from 0, in order. Keeps no reference.
+  explicit StripeMap(std::span<const InputFile> files);
+
+  // Returns the stripe of `row`, which is less than the row count.
+  [[nodiscard]] RowRange find_stripe(uint64_t row) const;
+  // Returns `rows`, cut at the bounds of stripes.
+  [[nodiscard]] std::vector<RowRange> split_rows(RowRange rows) const;
+  // Returns the first row of each group of files, and then the row count. Stripes begin at these rows, and at every
+  // kMaxStripeRows rows after them.
+  [[nodiscard]] const std::vector<uint64_t>& get_group_bounds() const { return group_bounds_; }
+
+ private:
+  std::vector<uint64_t> group_bounds_;
+};
+
+}  // namespace exactsplit
