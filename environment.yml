@@ -33,6 +33,8 @@ dependencies:
   - double-conversion=3.4
   - fast_float=8.1
   - zlib=1.3
+  - zstd=1.5
+  - libdeflate=1.26
   - croaring=4.7
   - libiconv=1.18
   - libutf8proc=2.11

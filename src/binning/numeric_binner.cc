@@ -264,6 +264,8 @@ void NumericBinner::bin_values(std::span<const double> values, std::span<uint16_
   HWY_DYNAMIC_DISPATCH(bin_doubles)(*table_, values, bins.data());
 }
 
+uint16_t NumericBinner::get_missing_bin() const { return table_->get_missing_bin(); }
+
 size_t NumericBinner::get_memory_size() const {
   return sizeof(BinLookupTable) + std::span(table_->cells).size_bytes() +
          3 * table_->subgrid_parameters.capacity() * sizeof(uint32_t);

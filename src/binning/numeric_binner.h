@@ -21,6 +21,8 @@ class NumericBinner {
   void bin_values(std::span<const float> values, std::span<uint16_t> bins) const;
   void bin_values(std::span<const double> values, std::span<uint16_t> bins) const;
 
+  [[nodiscard]] uint16_t get_missing_bin() const;
+
   // Returns the bytes of heap memory that the binner owns.
   [[nodiscard]] size_t get_memory_size() const;
 

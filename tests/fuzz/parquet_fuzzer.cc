@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "input/cells/bin_sink.h"
 #include "input/parquet/parquet_column.h"
 #include "input/parquet/validity.h"
 #include "unit/input/memory_file_reader.h"
@@ -18,6 +19,8 @@ Bytes create_valid_file() {
                             .max_rows_per_page(2)
                             ->disable_statistics()
                             ->disable_dictionary("a")
+                            ->compression("c", parquet::Compression::ZSTD)
+                            ->compression("e", parquet::Compression::GZIP)
                             ->build());
 }
 
@@ -30,6 +33,26 @@ Bytes apply_edits(ByteView edits) {
     content[position] = reader.read_fixed<char>();
   }
   return content;
+}
+
+// Aborts unless a BinSink gives the bins of a NumberSink's values.
+void compare_bins(const ParquetFile& file, size_t column_index, Range rows) {
+  static constexpr std::array kEdges = {-2.0, 0.0, 1.0, 1.5, 2.0};
+  const NumericBinner binner(kEdges);
+  const RowPredicate is_ignored = [](uint64_t /*offset*/) { return true; };
+  std::vector<uint16_t> bins(rows.size());
+  const BinBatchConsumer copy_bins = [&](uint64_t offset, std::span<const uint16_t> batch) {
+    std::ranges::copy(batch, &bins.at(offset));
+  };
+  BinSink bin_sink(binner, copy_bins, {}, is_ignored);
+  read_parquet_column(file, column_index, rows, bin_sink);
+  std::vector<uint16_t> expected_bins(rows.size());
+  const NumericConsumer bin_numbers = [&](uint64_t offset, NumericBatch batch) {
+    std::visit([&](auto values) { binner.bin_values(values, std::span(expected_bins).subspan(offset)); }, batch);
+  };
+  NumberSink number_sink(bin_numbers, {}, is_ignored);
+  read_parquet_column(file, column_index, rows, number_sink);
+  if (bins != expected_bins) std::abort();
 }
 
 void read_all_columns(ByteView content) {
@@ -46,7 +69,9 @@ void read_all_columns(ByteView content) {
       return OffsetIndex(content.substr(bytes.begin, bytes.size()))
           .find_pages(chunk.bytes, footer.get_rows(group).size(), chunk_rows);
     };
-    read_parquet_column({reader, footer, page_index, {}, find_pages}, column_index, rows, sink);
+    const ParquetFile file{reader, footer, page_index, {}, find_pages};
+    compare_bins(file, column_index, rows);
+    read_parquet_column(file, column_index, rows, sink);
     if (sink.take_column().codes.size() != rows.size()) std::abort();
   }
 }

@@ -85,12 +85,16 @@ NumberSink::NumberSink(const NumericConsumer& consume, CellRules rules, RowPredi
       needs_texts_(std::ranges::any_of(rules_.non_numeric_missing_texts, is_convertible_to_number)) {}
 
 void NumberSink::append_numbers(NumericBatch values) {
+  mask_batches(values, skip_rows(std::visit(std::ranges::size, values)), consume_);
+}
+
+void NumberSink::mask_batches(NumericBatch values, uint64_t offset, const NumericConsumer& consume) const {
   std::visit(
-      [this](auto remaining) {
+      [&](auto remaining) {
         while (!remaining.empty()) {
           const size_t size = std::min(remaining.size(), kMaxBatchRows);
-          consume_masked(consume_, row_count_, remaining.first(size), rules_.missing_numbers);
-          row_count_ += size;
+          consume_masked(consume, offset, remaining.first(size), rules_.missing_numbers);
+          offset += size;
           remaining = remaining.subspan(size);
         }
       },

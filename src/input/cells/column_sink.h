@@ -5,12 +5,15 @@
 #include <span>
 #include <string_view>
 #include <unordered_map>
+#include <utility>
 
 #include "common/error.h"
 #include "input/cells/column_values.h"
 #include "model/cell_rules.h"
 
 namespace exactsplit {
+
+class BinSink;
 
 // A cell that a sink cannot convert. The Dataset adds the file, row and column to the message.
 class InvalidValueError : public Error {
@@ -52,6 +55,9 @@ class ColumnSink {
   [[nodiscard]] virtual bool accepts_timestamps() const { return false; }
   virtual void append_timestamps(std::span<const std::optional<Timestamp>> /*values*/) {}
 
+  // Returns this sink if the source may append bins instead of numbers, and otherwise null.
+  [[nodiscard]] virtual BinSink* get_bin_sink() { return nullptr; }
+
   // `values` may have any size. NaN is a missing value, and there is no -0.
   virtual void append_numbers(NumericBatch values) = 0;
 
@@ -77,6 +83,12 @@ class NumberSink final : public ColumnSink {
   void append_numbers(NumericBatch values) override;
   void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override;
   void append_indices(std::span<const uint32_t> indices) override;
+
+  // Passes `values` to `consume` in batches from `offset` on, with NaN for those in missing_values. Appends nothing.
+  void mask_batches(NumericBatch values, uint64_t offset, const NumericConsumer& consume) const;
+
+  // Counts rows that bypass the sink, and returns the offset of the first.
+  uint64_t skip_rows(size_t row_count) { return std::exchange(row_count_, row_count_ + row_count); }
 
  private:
   // Returns nothing for invalid text in an ignored row.

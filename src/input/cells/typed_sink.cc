@@ -151,6 +151,7 @@ std::unique_ptr<ColumnSink> create_typed_sink(CellRules rules, RowPredicate is_i
     case TypeKind::kText:
       return std::make_unique<DeclaredTextSink>(std::move(is_ignored), sink);
     case TypeKind::kNumber:
+      if (sink.get_bin_sink() != nullptr) break;  // It applies the same rules.
       return std::make_unique<DeclaredNumberSink>(std::move(rules), std::move(is_ignored), sink);
     case TypeKind::kDate:
       return std::make_unique<DeclaredDateSink>(std::move(rules), std::move(is_ignored), sink);

@@ -25,6 +25,7 @@ uint32_t find_max_index(std::span<const uint32_t> indices);
 // Sets values[i] to dictionary[indices[i]] for whole vectors of indices, if the dictionary fits in two SIMD registers.
 // Returns the number of values that it has set.
 size_t look_up_in_registers(std::span<const float> dictionary, std::span<const uint32_t> indices, float* values);
+size_t look_up_in_registers(std::span<const uint16_t> dictionary, std::span<const uint32_t> indices, uint16_t* values);
 
 // Decodes the dictionary indices of one data page. Not thread-safe.
 class IndexDecoder {

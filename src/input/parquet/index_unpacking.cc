@@ -52,8 +52,26 @@ uint32_t find_max_lane(std::span<const uint32_t> indices) {
   return hn::ReduceMax(kTag, hn::Max(maximum, hn::LoadN(kTag, indices.data(), indices.size())));
 }
 
-size_t look_up_lanes(std::span<const float> dictionary, std::span<const uint32_t> indices, float* values) {
-  const hn::Rebind<float, decltype(kTag)> tag;
+// Returns one index for each lane of `tag`.
+template <typename Tag>
+HWY_INLINE auto load_indices(Tag tag, const uint32_t* indices) {
+  const hn::RebindToUnsigned<Tag> index_tag;
+  if constexpr (sizeof(hn::TFromD<Tag>) == sizeof(uint32_t)) {
+    return hn::IndicesFromVec(tag, hn::LoadU(index_tag, indices));
+  } else {
+#if HWY_TARGET == HWY_SCALAR
+    return hn::IndicesFromVec(tag, hn::Set(index_tag, *indices));
+#else
+    const hn::RepartitionToWide<decltype(index_tag)> wide_tag;
+    return hn::IndicesFromVec(tag, hn::OrderedTruncate2To(index_tag, hn::LoadU(wide_tag, indices),
+                                                          hn::LoadU(wide_tag, indices + hn::Lanes(wide_tag))));
+#endif
+  }
+}
+
+template <typename Value>
+size_t look_up_lanes(std::span<const Value> dictionary, std::span<const uint32_t> indices, Value* values) {
+  const hn::ScalableTag<Value> tag;
   const size_t lane_count = hn::Lanes(tag);
   if (dictionary.size() > 2 * lane_count) return 0;
   const size_t low_count = std::min(lane_count, dictionary.size());
@@ -61,7 +79,7 @@ size_t look_up_lanes(std::span<const float> dictionary, std::span<const uint32_t
   const auto high = hn::LoadN(tag, dictionary.data() + low_count, dictionary.size() - low_count);
   size_t position = 0;
   for (; position + lane_count <= indices.size(); position += lane_count) {
-    const auto lanes = hn::IndicesFromVec(tag, hn::LoadU(kTag, &indices[position]));
+    const auto lanes = load_indices(tag, &indices[position]);
     hn::StoreU(hn::TwoTablesLookupLanes(tag, low, high, lanes), tag, values + position);
   }
   return position;
@@ -76,10 +94,15 @@ namespace exactsplit {
 
 HWY_EXPORT(unpack_lanes);
 HWY_EXPORT(find_max_lane);
-HWY_EXPORT(look_up_lanes);
 
 size_t look_up_in_registers(std::span<const float> dictionary, std::span<const uint32_t> indices, float* values) {
-  return HWY_DYNAMIC_DISPATCH(look_up_lanes)(dictionary, indices, values);
+  HWY_EXPORT_T(Table, look_up_lanes<float>);
+  return HWY_DYNAMIC_DISPATCH_T(Table)(dictionary, indices, values);
+}
+
+size_t look_up_in_registers(std::span<const uint16_t> dictionary, std::span<const uint32_t> indices, uint16_t* values) {
+  HWY_EXPORT_T(Table, look_up_lanes<uint16_t>);
+  return HWY_DYNAMIC_DISPATCH_T(Table)(dictionary, indices, values);
 }
 
 void unpack_indices(const uint8_t* packed, size_t bit_width, std::span<uint32_t> indices) {

@@ -1,12 +1,11 @@
 #include "input/parquet/page_reader.h"
 
+#include <libdeflate.h>
 #include <parquet/exception.h>
-#include <zlib.h>
 
 #include <algorithm>
 
-#include "input/parquet/hadoop_lz4.h"
-#include "input/parquet/snappy_decoder.h"
+#include "input/parquet/page_decompression.h"
 #include "input/parquet/thrift_reader.h"
 
 namespace exactsplit {
@@ -19,9 +18,6 @@ using parquet::ParquetException;
 constexpr uint64_t kTypicalHeaderBytes = 1024;
 // Reading this far past a page fetches the next header with the same system call.
 constexpr uint64_t kReadAheadBytes = 8192;
-constexpr int32_t kSnappyCodec = 1;
-// Parquet's deprecated codec LZ4. Most writers mean Hadoop's stream format by it, but some mean raw LZ4.
-constexpr int32_t kAmbiguousLz4Codec = 5;
 
 parquet::Encoding::type convert_encoding(int32_t code) {
   return static_cast<parquet::Encoding::type>(std::min<int32_t>(code, parquet::Encoding::UNDEFINED));
@@ -74,14 +70,6 @@ ByteSpan take_v1_levels(ByteSpan& bytes, const PageHeader& header) {
   return take_levels(bytes, size);
 }
 
-std::unique_ptr<arrow::util::Codec> create_codec(uint32_t code) {
-  using Codec = arrow::Compression;
-  constexpr std::array kCodecs = {Codec::UNCOMPRESSED, Codec::SNAPPY, Codec::GZIP, Codec::LZO,
-                                  Codec::BROTLI,       Codec::LZ4,    Codec::ZSTD, Codec::LZ4};
-  if (code >= kCodecs.size()) throw ParquetException("a column chunk has the unknown codec=", code);
-  return parquet::GetCodec(kCodecs[code]);
-}
-
 }  // namespace
 
 PageReader::PageReader(const FileReader& reader, const ParquetChunk& chunk, uint64_t offset, ByteView content)
@@ -115,7 +103,7 @@ PageContent PageReader::read_content(const PageHeader& header, bool is_nullable)
   fill_buffer(header.stored_size);
   ByteSpan bytes(reinterpret_cast<const uint8_t*>(buffered_.data()), header.stored_size);
   advance_position(bytes.size());
-  if (header.checksum && crc32_z(0, bytes.data(), bytes.size()) != *header.checksum) {
+  if (header.checksum && libdeflate_crc32(0, bytes.data(), bytes.size()) != *header.checksum) {
     throw ParquetException("the page that ends at offset=", remaining_.begin, " does not have its CRC checksum");
   }
   take_levels(bytes, header.repetition_level_size);
@@ -155,16 +143,7 @@ ByteSpan PageReader::decompress_bytes(ByteSpan bytes, int64_t expected_size) {
   // A version 2 page of only nulls may have no compressed stream.
   if (expected_size <= 0) return bytes.first(0);
   const std::span<uint8_t> output = uncompressed_bytes_.allocate_span<uint8_t>(expected_size);
-  if (chunk_.codec == kSnappyCodec) {
-    if (decompress_snappy(bytes, output)) return output;
-    throw ParquetException("a page is no Snappy block of ", expected_size, " bytes");
-  }
-  if (!codec_) codec_ = create_codec(chunk_.codec);
-  if (chunk_.codec == kAmbiguousLz4Codec && try_decompress_hadoop_lz4(*codec_, bytes, output)) return output;
-  PARQUET_ASSIGN_OR_THROW(const int64_t size,
-                          codec_->Decompress(bytes.size(), bytes.data(), expected_size, output.data()));
-  if (size != expected_size)
-    throw ParquetException("a page decompresses to ", size, " bytes, expected ", expected_size);
+  decompress_page(chunk_.codec, bytes, output);
   return output;
 }
 

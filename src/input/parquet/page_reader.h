@@ -1,9 +1,7 @@
 #pragma once
 
-#include <arrow/util/compression.h>
 #include <parquet/types.h>
 
-#include <memory>
 #include <optional>
 #include <span>
 
@@ -74,7 +72,6 @@ class PageReader {
   ByteView buffered_;  // A prefix of `remaining_`.
   PooledBuffer stored_bytes_;
   PooledBuffer uncompressed_bytes_;
-  std::unique_ptr<arrow::util::Codec> codec_;
 };
 
 }  // namespace exactsplit

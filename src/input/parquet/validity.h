@@ -25,5 +25,6 @@ size_t count_valid_rows(const uint8_t* bitmap, size_t row_count);
 void expand_values(const float* dense, const uint8_t* bitmap, float null_value, std::span<float> output);
 void expand_values(const double* dense, const uint8_t* bitmap, double null_value, std::span<double> output);
 void expand_values(const uint32_t* dense, const uint8_t* bitmap, uint32_t null_value, std::span<uint32_t> output);
+void expand_values(const uint16_t* dense, const uint8_t* bitmap, uint16_t null_value, std::span<uint16_t> output);
 
 }  // namespace exactsplit

@@ -97,5 +97,9 @@ void expand_values(const uint32_t* dense, const uint8_t* bitmap, uint32_t null_v
   HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(expand_lanes<uint32_t>)(dense, bitmap, null_value, output);
 }
 
+void expand_values(const uint16_t* dense, const uint8_t* bitmap, uint16_t null_value, std::span<uint16_t> output) {
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(expand_lanes<uint16_t>)(dense, bitmap, null_value, output);
+}
+
 }  // namespace exactsplit
 #endif

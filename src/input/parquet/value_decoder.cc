@@ -9,6 +9,7 @@
 #include <limits>
 #include <numeric>
 
+#include "input/cells/bin_sink.h"
 #include "input/cells/decimal.h"
 #include "input/cells/uuid_text.h"
 #include "input/parquet/hybrid_runs.h"
@@ -27,10 +28,37 @@ concept BinaryValue = requires(Value value) { value.ptr; };
 class BatchConverter {
  public:
   BatchConverter(const ParquetColumnType& type, ColumnSink& sink, LiveRowFilter* selection)
-      : type_(type), sink_(sink), selection_(selection) {}
+      : type_(type), sink_(sink), bin_sink_(sink.get_bin_sink()), selection_(selection) {}
+
+  // Returns whether every value becomes a number, of which the sink needs only the bin.
+  [[nodiscard]] bool appends_bins() const {
+    return bin_sink_ != nullptr && type_.kind != ParquetKind::kText && type_.kind != ParquetKind::kUuid;
+  }
+
+  // Writes the bin of each of at most kMaxBatchRows `values`, and appends nothing. Requires appends_bins.
+  template <typename Value>
+  void bin_dictionary(std::span<const Value> values, uint16_t* bins) {
+    dictionary_bins_ = bins;
+    append_values(values, {.valid_count = values.size(), .row_count = values.size()});
+    dictionary_bins_ = nullptr;
+  }
+
+  // `dense` is a padded array of the non-null rows' bins.
+  void append_bins(uint16_t* dense, const PageBatch& batch) {
+    alignas(64) BatchArray<uint16_t> buffer;
+    const std::span<uint16_t> bins(batch.validity != nullptr ? buffer.data() : dense, batch.row_count);
+    if (batch.validity != nullptr) expand_values(dense, batch.validity, bin_sink_->get_missing_bin(), bins);
+    bin_sink_->append_bins(select_rows(bins, batch));
+  }
 
   template <std::floating_point Number>
   void append_values(std::span<const Number> values, const PageBatch& batch) {
+    if (dictionary_bins_ != nullptr) return bin_sink_->bin_values(values, dictionary_bins_);
+    if (bin_sink_ != nullptr) {
+      alignas(64) BatchArray<uint16_t> bins;
+      bin_sink_->bin_values(values, bins.data());
+      return append_bins(bins.data(), batch);
+    }
     alignas(64) BatchArray<Number> buffer;
     const std::span<Number> numbers(buffer.data(), batch.row_count);
     expand_values(values.data(), batch.validity, std::numeric_limits<Number>::quiet_NaN(), numbers);
@@ -209,6 +237,8 @@ class BatchConverter {
 
   ParquetColumnType type_;
   ColumnSink& sink_;
+  BinSink* bin_sink_;                    // Null unless sink_ accepts bins.
+  uint16_t* dictionary_bins_ = nullptr;  // During bin_dictionary: the destination of the batch's bins.
   LiveRowFilter* selection_;
   std::vector<std::string_view> texts_;
   BatchArray<uint32_t> indices_;
@@ -236,21 +266,25 @@ class TypedValueDecoder final : public ValueDecoder {
       : type_(type), is_numeric_(sink.is_numeric()), converter_(type, sink, selection) {}
 
   void start_chunk() override {
+    dictionary_size_ = 0;
     dictionary_ = {};
+    dictionary_bins_ = {};
     float_dictionary_.clear();
   }
 
   void load_dictionary(int value_count, std::span<const uint8_t> values) override {
-    if (!dictionary_.empty()) throw parquet::ParquetException("a column chunk has two dictionary pages");
+    if (dictionary_size_ > 0) throw parquet::ParquetException("a column chunk has two dictionary pages");
     if (std::cmp_greater(value_count, values.size())) {
       throw parquet::ParquetException("a dictionary has ", value_count, " values in ", values.size(), " bytes");
     }
-    dictionary_ = dictionary_values_.allocate_span<Value>(value_count);
-    if constexpr (BinaryValue<Value>) {  // The values point into the page, whose buffer is reused.
+    if (BinaryValue<Value> && !converter_.appends_bins()) {  // The values point into the page, whose buffer is reused.
       dictionary_page_.assign(values.begin(), values.end());
       values = dictionary_page_;
     }
     start_values(parquet::Encoding::PLAIN, value_count, values);
+    dictionary_size_ = value_count;
+    if (converter_.appends_bins()) return load_dictionary_bins();
+    dictionary_ = dictionary_values_.allocate_span<Value>(value_count);
     decode_values(dictionary_);
     if constexpr (std::signed_integral<Value> || std::is_same_v<Value, double>) {
       if (type_.kind == ParquetKind::kSigned || type_.kind == ParquetKind::kFloat) narrow_dictionary();
@@ -262,7 +296,7 @@ class TypedValueDecoder final : public ValueDecoder {
     has_indices_ = header.has_dictionary_indices();
     has_bits_ = std::is_same_v<Value, bool> && is_numeric_ && header.encoding == parquet::Encoding::PLAIN;
     if (has_indices_) {
-      index_decoder_.start_page(values, dictionary_.size());
+      index_decoder_.start_page(values, dictionary_size_);
     } else if (has_bits_) {
       plain_numbers_ = values;
       bit_offset_ = 0;
@@ -277,10 +311,15 @@ class TypedValueDecoder final : public ValueDecoder {
       if (type_.kind == ParquetKind::kText && has_indices_) return decode_text_indices(batch);
     }
     if (has_bits_) return decode_bits(batch);
+    if (has_indices_ && converter_.appends_bins()) return decode_bin_indices(batch);
     if (has_indices_ && !float_dictionary_.empty()) return decode_float_indices(batch);
-    const std::span<Value> values(values_.data(), batch.valid_count);
-    has_indices_ ? look_up_values<Value>(dictionary_, values) : decode_values(values);
-    if (batch.skipped_row_count < batch.row_count) converter_.append_values(std::span<const Value>(values), batch);
+    std::span<const Value> values(values_.data(), batch.valid_count);
+    if (has_indices_) {
+      look_up_values<Value>(dictionary_, {values_.data(), batch.valid_count});
+    } else {
+      values = take_values(batch.valid_count);
+    }
+    if (batch.skipped_row_count < batch.row_count) converter_.append_values(values, batch);
   }
 
  private:
@@ -328,11 +367,37 @@ class TypedValueDecoder final : public ValueDecoder {
     }
   }
 
+  // Returns the page's next `count` <= kMaxBatchRows values in a padded array, which may be the page itself.
+  std::span<const Value> take_values(size_t count) {
+    const uint8_t* const bytes = plain_numbers_.data();
+    if (!decoder_ && !delta_decoder_ && reinterpret_cast<uintptr_t>(bytes) % alignof(Value) == 0 &&
+        plain_numbers_.size() >= (count + kExpansionPadding) * sizeof(Value)) {
+      plain_numbers_ = plain_numbers_.subspan(count * sizeof(Value));
+      return {reinterpret_cast<const Value*>(bytes), count};
+    }
+    decode_values({values_.data(), count});
+    return {values_.data(), count};
+  }
+
+  void load_dictionary_bins() {
+    dictionary_bins_ = dictionary_values_.allocate_span<uint16_t>(dictionary_size_);
+    for (size_t index = 0; index < dictionary_size_; index += kMaxBatchRows)
+      converter_.bin_dictionary(take_values(std::min(kMaxBatchRows, dictionary_size_ - index)),
+                                &dictionary_bins_[index]);
+  }
+
+  void decode_bin_indices(const PageBatch& batch) {
+    alignas(64) BatchArray<uint16_t> bins;
+    look_up_values<uint16_t>(dictionary_bins_, {bins.data(), batch.valid_count});
+    converter_.append_bins(bins.data(), batch);
+  }
+
   template <typename Element>
   void look_up_values(std::span<const Element> dictionary, std::span<Element> values) {
     const std::span<const uint32_t> indices = index_decoder_.decode_indices(values.size());
     size_t position = 0;
-    if constexpr (std::is_same_v<Element, float>) position = look_up_in_registers(dictionary, indices, values.data());
+    if constexpr (std::is_same_v<Element, float> || std::is_same_v<Element, uint16_t>)
+      position = look_up_in_registers(dictionary, indices, values.data());
     const size_t count = values.size();
 #pragma GCC unroll 8
     for (; position < count; ++position) values[position] = dictionary[indices[position]];
@@ -386,7 +451,9 @@ class TypedValueDecoder final : public ValueDecoder {
   bool is_dictionary_published_ = false;
   std::vector<uint8_t> dictionary_page_;
   PooledBuffer dictionary_values_;
-  std::span<Value> dictionary_;
+  size_t dictionary_size_ = 0;
+  std::span<Value> dictionary_;             // Empty if the converter appends bins.
+  std::span<uint16_t> dictionary_bins_;     // Empty otherwise.
   std::vector<float> float_dictionary_;     // Empty, or equal to dictionary_.
   std::span<const uint8_t> plain_numbers_;  // The page's remaining values, if decoder_ is null.
   std::optional<parquet::ColumnDescriptor> descriptor_;

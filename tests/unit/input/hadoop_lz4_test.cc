@@ -1,3 +1,4 @@
+#include <arrow/util/compression.h>
 #include <gtest/gtest.h>
 #include <parquet/exception.h>
 

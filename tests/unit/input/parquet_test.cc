@@ -1,6 +1,7 @@
 #include <random>
 
 #include "common/canonical_json.h"
+#include "input/binned_read.h"
 #include "input/parquet/parquet_column.h"
 #include "unit/input/input_fixture.h"
 #include "unit/input/memory_file_reader.h"
@@ -14,6 +15,28 @@ constexpr auto kMissing = std::nullopt;
 
 class ParquetTest : public InputTest {
  protected:
+  // Also checks read_numeric_bins, under edges that separate all of the numbers.
+  static Numbers read_numbers(const Dataset& dataset, const std::string& name, std::optional<RowRange> rows = {}) {
+    const Numbers numbers = exactsplit::read_numbers(dataset, name, rows);
+    std::set<double> distinct_numbers;
+    for (const std::optional<double> number : numbers) {
+      if (number && *number < INFINITY) distinct_numbers.insert(*number);
+    }
+    const std::vector<double> edges(distinct_numbers.begin(), distinct_numbers.end());
+    std::vector<uint16_t> expected_bins;
+    for (const std::optional<double> number : numbers)
+      expected_bins.push_back(number ? std::ranges::lower_bound(edges, *number) - edges.begin() : edges.size() + 1);
+    std::vector<uint16_t> bins;
+    read_numeric_bins(dataset, name, rows.value_or(RowRange{0, dataset.get_row_count()}), NumericBinner(edges),
+                      [&](uint64_t offset, std::span<const uint16_t> batch) {
+                        EXPECT_EQ(offset, bins.size());
+                        EXPECT_TRUE(!batch.empty() && batch.size() <= kMaxBatchRows);
+                        bins.insert(bins.end(), batch.begin(), batch.end());
+                      });
+    EXPECT_EQ(bins, expected_bins);
+    return numbers;
+  }
+
   // Stores the values with and without a dictionary, and decimals as bytes and as integers.
   void check_values(const std::shared_ptr<arrow::DataType>& type, std::string_view json, const Numbers& numbers,
                     const Texts& texts) {
