@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 namespace exactsplit {
@@ -11,6 +12,8 @@ struct BlockKey {
   std::string stripe;
   // The column and its edges, or any other data about the stripe's rows.
   std::string column;
+  // Does not identify the block. Workers report which column groups of a stripe they have.
+  uint32_t column_group = 0;
 };
 
 }  // namespace exactsplit

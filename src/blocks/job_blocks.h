@@ -1,11 +1,28 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "blocks/block_key.h"
 #include "cache/cache.h"
 
 namespace exactsplit {
+
+class BlockStore;
+
+struct BlockJobOptions {
+  std::vector<std::string> input_paths;  // Users list and drop blocks by these.
+  // The job exists to store blocks. It waits for the disk, and its blocks outlive a temporary worker.
+  bool is_preparation = false;
+};
+
+struct BlockCounters {
+  uint64_t read_bytes = 0;     // That find_block has returned.
+  uint64_t written_bytes = 0;  // To the store.
+};
 
 // Whether a block that passes through a call also stays in the memory cache, if that has room.
 enum class BlockMemory : uint8_t { kKeep, kBypass };
@@ -14,11 +31,15 @@ enum class BlockMemory : uint8_t { kKeep, kBypass };
 // restarts. Any block may be missing at any time. One that is returned has exactly the bytes that were inserted under
 // its key. I/O errors and corruption are misses, never exceptions. Thread-safe.
 //
-// Keys have about 50 bytes of overhead, and contents are padded to 4 KiB on disk, so blocks should have 64 KiB or more.
+// A block takes 100 bytes of memory, and is padded to 4 KiB on disk, so blocks should have 64 KiB or more.
 class JobBlocks {
  public:
-  // `cache` must outlive this object.
-  explicit JobBlocks(JobCache& cache) : cache_(cache) {}
+  // Both must outlive this object. Without a store, blocks are only cached.
+  explicit JobBlocks(JobCache& cache, BlockStore* store = nullptr);
+  ~JobBlocks();
+
+  // Call it before any block is used. Only the first call has an effect.
+  void configure_job(const BlockJobOptions& options);
 
   // Keeps `content`, from JobCache::allocate_buffer, unless `key` exists or there is no room. Returns the content in
   // all cases. The block can be found at once, and is written in the background. May wait briefly for the write queue.
@@ -39,8 +60,16 @@ class JobBlocks {
   // Returns whether a new block of `size_bytes` would now be kept, in memory or on disk.
   [[nodiscard]] bool can_keep_block(uint64_t size_bytes);
 
+  // Returns the block's size if it is in the store, or queued for it.
+  [[nodiscard]] std::optional<uint64_t> get_stored_size(const BlockKey& key);
+  // Returns once the blocks that were inserted so far are written, or after a timeout.
+  void wait_for_writes();
+
+  [[nodiscard]] BlockCounters get_counters() const;
+
  private:
-  JobCache& cache_;
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace exactsplit

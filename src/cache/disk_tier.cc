@@ -61,12 +61,22 @@ DiskTier::DiskTier(const CacheOptions& options, PagePool& page_pool)
 
 DiskTier::~DiskTier() = default;
 
-bool DiskTier::can_make_room(const SpaceRequest& request) { return update_capacity() && table_.can_make_room(request); }
+bool DiskTier::can_make_room(const SpaceRequest& request) {
+  if (!update_capacity()) return false;
+  if (table_.can_make_room(request)) return true;
+  const uint64_t evictable_bytes = sharer_ != nullptr ? sharer_->sum_evictable_bytes(request.size_bytes) : 0;
+  return evictable_bytes >= request.size_bytes ||
+         (evictable_bytes != 0 && table_.can_make_room({request.job_number, request.size_bytes - evictable_bytes}));
+}
 
 std::shared_ptr<DiskTier::SpilledBuffer> DiskTier::insert_entry(uint64_t job_number, const std::string& key,
                                                                 const SharedBuffer& buffer) {
   const SpaceRequest request{job_number, buffer->capacity()};
   if (table_.find_entry(job_number, key) || !can_make_room(request)) return nullptr;
+  if (sharer_ != nullptr && !table_.can_make_room(request)) {
+    sharer_->evict_bytes(request.size_bytes);
+    update_capacity();
+  }
   const auto extent = file_.allocate_extent(request.size_bytes);
   if (!extent) return nullptr;
   const auto spilled = std::make_shared<SpilledBuffer>(file_, *extent, buffer);
@@ -130,7 +140,9 @@ void DiskTier::prefetch_buffer(uint64_t job_number, const std::string& key) {
 
 bool DiskTier::update_capacity() {
   if (max_disk_bytes_ == 0) return false;
-  table_.set_capacity(std::min(max_disk_bytes_, table_.get_used_bytes() + file_.measure_available_bytes()));
+  const uint64_t shared_bytes = sharer_ != nullptr ? std::min(sharer_->get_used_bytes(), max_disk_bytes_) : 0;
+  table_.set_capacity(
+      std::min(max_disk_bytes_ - shared_bytes, table_.get_used_bytes() + file_.measure_available_bytes()));
   return true;
 }
 

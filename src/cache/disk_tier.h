@@ -15,6 +15,17 @@
 
 namespace exactsplit {
 
+// The other user of a DiskTier's limit. Each evicts what the other's finished jobs have left. Thread-safe.
+class DiskSharer {
+ public:
+  virtual ~DiskSharer() = default;
+
+  [[nodiscard]] virtual uint64_t get_used_bytes() const = 0;
+  // May stop counting at `max_bytes`.
+  [[nodiscard]] virtual uint64_t sum_evictable_bytes(uint64_t max_bytes) const = 0;
+  virtual void evict_bytes(uint64_t size_bytes) = 0;
+};
+
 // The buffers that are spilled to disk. Queued writes and prefetched buffers each occupy at most 1/32 of
 // options.memory_bytes, or one buffer. Thread-safe.
 class DiskTier {
@@ -24,6 +35,9 @@ class DiskTier {
   ~DiskTier();
 
   [[nodiscard]] EntryTable& get_table() { return table_; }
+
+  // `sharer` may be null. Call it while no job runs.
+  void set_sharer(DiskSharer* sharer) { sharer_ = sharer; }
 
   [[nodiscard]] bool can_make_room(const SpaceRequest& request);
 
@@ -56,6 +70,7 @@ class DiskTier {
   const uint64_t max_disk_bytes_;
   const uint64_t max_queue_bytes_;
   PagePool& page_pool_;
+  DiskSharer* sharer_ = nullptr;
   SpillFile file_;
   EntryTable table_{0};
   std::mutex mutex_;

@@ -219,6 +219,23 @@ void EntryTable::select_from_finished_jobs(VictimSelection& selection, uint64_t 
   }
 }
 
+void EntryTable::evict_finished_entries(uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  VictimSelection selection(size_bytes);
+  for (const Owner& owner : finished_owners_) selection.select_entries(owner, UINT64_MAX);
+  for (const Entry* victim : selection.get_victims()) {
+    remove_entry(entries_by_key_.find(victim->key));
+    ++eviction_count_;
+  }
+}
+
+uint64_t EntryTable::sum_finished_bytes() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t size_bytes = 0;
+  for (const Owner& owner : finished_owners_) size_bytes += owner.size_bytes;
+  return size_bytes;
+}
+
 bool EntryTable::make_room(const SpaceRequest& request, bool is_entry) {
   auto victims = select_victims(request, is_entry);
   // High-priority entries may exceed the entry limit, because recreating one can decompress a whole file.

@@ -61,6 +61,10 @@ class EntryTable {
   void erase_entry(const std::string& key);
   void erase_entries_with_prefix(const std::string& prefix);
 
+  // Erases up to about `size_bytes` of the entries of finished jobs.
+  void evict_finished_entries(uint64_t size_bytes);
+  [[nodiscard]] uint64_t sum_finished_bytes() const;
+
   // See Cache::lower_entry_limit. The limit is at least 16 MiB, and exempts high-priority entries of running jobs.
   void lower_entry_limit(uint64_t size_bytes);
   void raise_entry_limit(uint64_t size_bytes);

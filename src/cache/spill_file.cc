@@ -19,6 +19,16 @@ constexpr uint64_t kMaxHeadroomBytes = uint64_t{1} << 30;
 
 }  // namespace
 
+uint64_t measure_available_bytes(std::filesystem::path directory) {
+  struct statvfs status{};
+  while (statvfs(directory.empty() ? "." : directory.c_str(), &status) != 0) {
+    if (errno != ENOENT || !directory.has_relative_path()) return 0;
+    directory = directory.parent_path();
+  }
+  const uint64_t headroom_bytes = std::min<uint64_t>(status.f_blocks * status.f_frsize / 10, kMaxHeadroomBytes);
+  return std::max<uint64_t>(status.f_bavail * status.f_frsize, headroom_bytes) - headroom_bytes;
+}
+
 SpillFile::SpillFile(std::filesystem::path directory) : directory_(std::move(directory)) {
   // A write past RLIMIT_FSIZE would terminate the process with SIGXFSZ.
   rlimit limit{};
@@ -31,10 +41,7 @@ SpillFile::~SpillFile() {
 }
 
 uint64_t SpillFile::measure_available_bytes() {
-  struct statvfs status{};
-  if (!open_file() || fstatvfs(descriptor_, &status) != 0) return 0;
-  const uint64_t headroom_bytes = std::min<uint64_t>(status.f_blocks * status.f_frsize / 10, kMaxHeadroomBytes);
-  return std::max<uint64_t>(status.f_bavail * status.f_frsize, headroom_bytes) - headroom_bytes;
+  return open_file() ? exactsplit::measure_available_bytes(directory_) : 0;
 }
 
 std::optional<Range> SpillFile::allocate_extent(uint64_t size) {

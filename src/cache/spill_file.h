@@ -8,6 +8,10 @@
 
 namespace exactsplit {
 
+// Returns how many bytes files in `directory`, which need not exist yet, may take while leaving headroom for the file
+// system's other users, such as the store. Thread-safe.
+uint64_t measure_available_bytes(std::filesystem::path directory);
+
 // A sparse, unlinked file with mode 0600, so the kernel frees it however the process ends. It uses direct I/O where the
 // file system supports that, so addresses, offsets and sizes must be page-aligned. Thread-safe.
 class SpillFile {
@@ -15,8 +19,8 @@ class SpillFile {
   explicit SpillFile(std::filesystem::path directory);
   ~SpillFile();
 
-  // Creates the file if needed. Returns by how many bytes it may grow while leaving headroom for the file system's
-  // other users, such as the store, or 0 if it cannot be created. Call it before the first allocate_extent.
+  // Creates the file if needed. Returns by how many bytes it may grow, or 0 if it cannot be created. Call it before the
+  // first allocate_extent.
   uint64_t measure_available_bytes();
 
   [[nodiscard]] std::optional<Range> allocate_extent(uint64_t size);

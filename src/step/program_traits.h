@@ -15,6 +15,7 @@ struct ProgramTraits {
   bool counts_histograms = true;
   bool grows_policy = false;
   bool writes_output = false;  // To the directory in the parameter "output", which it commits before its outcome.
+  bool moves_blocks = false;   // It exists to store blocks at their holders, even if it must send them there.
   uint64_t parameter_copy_count = kDefaultParameterCopyCount;
 };
 

@@ -3,6 +3,7 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
+#include "blocks/block_store.h"
 #include "net/peer/transport.h"
 #include "worker/api/handler.h"
 #include "worker/engine/run_report.h"
@@ -52,6 +53,15 @@ void add_resource_metrics(MetricSnapshot& metrics, const EngineOptions& options,
   metrics.add_gauge("cache_disk_bytes", "Cached data on disk", engine.cache_disk_bytes);
 }
 
+void add_block_metrics(MetricSnapshot& metrics, const BlockStoreStatistics& blocks) {
+  metrics.add_gauge("blocks", "Blocks of prepared data on disk", blocks.block_count);
+  metrics.add_gauge("block_disk_bytes", "The part of cache_disk_bytes that is prepared data", blocks.disk_bytes);
+  metrics.add_counter("block_read_bytes_total", "Prepared data read from disk", blocks.read_bytes);
+  metrics.add_counter("block_written_bytes_total", "Prepared data written to disk", blocks.written_bytes);
+  metrics.add_counter("block_evicted_bytes_total", "Prepared data removed for lack of space", blocks.evicted_bytes);
+  metrics.add_counter("block_errors_total", "Failed writes, and unreadable or corrupt blocks", blocks.error_count);
+}
+
 void add_transport_metrics(MetricSnapshot& metrics, const TransportStatistics& transport) {
   metrics.add_counter("sent_bytes_total", "Bytes sent to peers", transport.sent_bytes);
   metrics.add_counter("received_bytes_total", "Bytes received from peers", transport.received_bytes);
@@ -66,6 +76,7 @@ HttpResponse get_metrics(ApiContext& context, const HttpRequest& /*request*/) {
   MetricSnapshot metrics;
   add_job_metrics(metrics, context, engine);
   add_resource_metrics(metrics, context.options, engine);
+  add_block_metrics(metrics, context.engine.get_block_store().get_statistics());
   add_transport_metrics(metrics, context.services.transport.get_statistics());
   return {.body = metrics.format_text(), .content_type = "text/plain; version=0.0.4"};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "blocks/block_store.h"
 #include "cache/cache.h"
 #include "input/io/object_chunk_cache.h"
 #include "net/peer/transport.h"
@@ -23,6 +24,9 @@ struct EngineResources {
   MemoryBudget memory_budget{options.memory_limit, options.thread_count,
                              [this] { return cache.get_statistics().reserved_bytes; }};
   Cache cache{{memory_budget.get_cache_bytes(), options.disk_limit, options.cache_directory}};
+  BlockStore block_store{{options.block_owner, options.disk_limit, memory_budget.get_cache_bytes(),
+                          options.page_cache_bytes, options.is_temporary},
+                         cache};
   ResidentMemoryMonitor resident_memory_monitor{cache, options.memory_limit};
   ObjectChunkCache object_chunk_cache{cache};
   SpeedRecorder speed_recorder;

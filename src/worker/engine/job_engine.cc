@@ -383,9 +383,11 @@ EngineStatistics JobEngine::get_statistics() const {
   return {.active_job_count = implementation_->progress_by_job.size(),
           .adopted_plan_count = implementation_->adopted_plan_count,
           .cache_memory_bytes = cache.memory_bytes,
-          .cache_disk_bytes = cache.disk_bytes,
+          .cache_disk_bytes = cache.disk_bytes + implementation_->resources.block_store.get_statistics().disk_bytes,
           .task_seconds = implementation_->resources.task_pool.get_task_seconds()};
 }
+
+BlockStore& JobEngine::get_block_store() { return implementation_->resources.block_store; }
 
 std::shared_ptr<void> JobEngine::try_reserve_request_memory(uint64_t size_bytes) {
   EngineResources& resources = implementation_->resources;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "blocks/block_directory.h"
 #include "common/bytes.h"
 #include "common/worker_identity.h"
 
@@ -15,6 +16,7 @@ namespace exactsplit {
 // Followed by a job id. The response is a JobProgress, or null if the worker does not run the job.
 inline const std::string kProgressRoutePrefix = "/internal/progress/";
 
+class BlockStore;
 class InventoryService;
 class JobStore;
 class ObjectRelay;
@@ -34,6 +36,9 @@ struct EngineOptions {
   std::filesystem::path data_directory;  // Root of local:// paths, or empty.
   uint32_t reduction_radix = 32;
   std::chrono::milliseconds failure_timeout{3000};
+  BlockOwner block_owner;
+  uint64_t page_cache_bytes = 0;  // See BlockStoreOptions.
+  bool is_temporary = false;
 };
 
 // The services must outlive the engine.
@@ -106,6 +111,8 @@ class JobEngine {
   void drain_jobs(std::chrono::milliseconds timeout);
 
   [[nodiscard]] EngineStatistics get_statistics() const;
+
+  [[nodiscard]] BlockStore& get_block_store();
 
   // Returns null if the memory is not free now. Destroy the result before the engine.
   [[nodiscard]] std::shared_ptr<void> try_reserve_request_memory(uint64_t size_bytes);

@@ -52,7 +52,7 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
 
   EngineResources& resources_;
   JobCache cache_;
-  JobBlocks blocks_{cache_};
+  JobBlocks blocks_{cache_, &resources_.block_store};
   TaskQueue task_queue_;
   JobDefinition definition_;
   MissingObjects missing_objects_;

@@ -136,6 +136,9 @@ void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
   statistics.set_input_wait_seconds(input_wait_seconds_);
   statistics.set_stolen_task_seconds(stolen_task_seconds_);
   statistics.set_is_filling_cache(is_filling_cache_);
+  const BlockCounters blocks = loader_->get_blocks().get_counters();
+  statistics.set_block_bytes_read(blocks.read_bytes);
+  statistics.set_block_bytes_written(blocks.written_bytes);
   if (const Dataset* dataset = loader_->get_dataset_loader().find_dataset()) {
     statistics.set_input_bytes_read(dataset->get_read_counters().byte_count);
     statistics.set_input_request_count(dataset->get_read_counters().request_count);

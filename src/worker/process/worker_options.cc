@@ -5,6 +5,7 @@
 #include "cache/memory_limit.h"
 #include "common/hash.h"
 #include "net/address.h"
+#include "store/store.h"
 #include "worker/process/machine_resources.h"
 #include "worker/runtime/log.h"
 
@@ -42,13 +43,22 @@ std::filesystem::path get_default_cache_directory() {
   return directory != nullptr && *directory != '\0' ? directory : "/var/tmp";
 }
 
-uint64_t get_default_disk_limit(const std::filesystem::path& cache_directory) {
+// The blocks of earlier processes count as available, so that a restart does not lower the limit.
+uint64_t get_default_disk_limit(const BlockOwner& owner) {
   std::error_code error;
-  std::filesystem::path directory = std::filesystem::absolute(cache_directory);
+  std::filesystem::path directory = std::filesystem::absolute(owner.cache_directory);
   while (!std::filesystem::exists(directory, error) && directory.has_relative_path())
     directory = directory.parent_path();
   const std::filesystem::space_info space = std::filesystem::space(directory, error);
-  return error ? 0 : space.available / 2;
+  return error ? 0 : (space.available + measure_cluster_blocks(owner)) / 2;
+}
+
+std::string normalize_store_uri(const std::string& uri) {
+  const std::optional<std::string> directory = parse_store_directory(uri);
+  std::error_code error;
+  const std::string text =
+      directory ? std::filesystem::weakly_canonical(std::filesystem::absolute(*directory), error).string() : uri;
+  return text.substr(0, text.find_last_not_of('/') + 1);
 }
 
 }  // namespace
@@ -68,7 +78,8 @@ void check_resource_options(const WorkerOptions& options) {
   check_log_level(options.log_level);
 }
 
-EngineOptions resolve_options(const WorkerOptions& options, uint16_t api_port, uint16_t peer_port) {
+EngineOptions resolve_options(const WorkerOptions& options, const std::string& cluster_id, uint16_t api_port,
+                              uint16_t peer_port) {
   check_resource_options(options);
   EngineOptions resolved{
       .identity = create_identity(get_advertised_address(options, api_port), peer_port),
@@ -77,8 +88,14 @@ EngineOptions resolve_options(const WorkerOptions& options, uint16_t api_port, u
       .cache_directory = options.cache_directory.empty() ? get_default_cache_directory() : options.cache_directory,
       .reduction_radix = options.reduction_radix,
       .failure_timeout = options.failure_timeout};
-  resolved.disk_limit = options.disk_limit.value_or(get_default_disk_limit(resolved.cache_directory));
   if (!options.data_directory.empty()) resolved.data_directory = std::filesystem::absolute(options.data_directory);
+  resolved.block_owner = {resolved.cache_directory, cluster_id, normalize_store_uri(options.store_uri),
+                          resolved.data_directory, resolved.identity.api_address};
+  resolved.disk_limit = options.disk_limit ? *options.disk_limit : get_default_disk_limit(resolved.block_owner);
+  const uint64_t machine_bytes = get_default_memory_limit();
+  resolved.is_temporary = options.parent_pid != 0;
+  resolved.page_cache_bytes =
+      std::max(machine_bytes - std::min(machine_bytes, resolved.memory_limit), machine_bytes / 3) / 2;
   return resolved;
 }
 

@@ -1,0 +1,169 @@
+#include "blocks/block_index.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <tuple>
+
+namespace exactsplit {
+namespace {
+
+bool shares_stripe(const Segment& segment, const BlockUsage& usage) {
+  return std::ranges::any_of(segment.stripes, [&](uint64_t stripe) { return usage.stripes.contains(stripe); });
+}
+
+}  // namespace
+
+void BlockIndex::add_segment(const SegmentPointer& segment) {
+  segments_.insert(segment);
+  own_segment_count_ += segment->is_own ? 1 : 0;
+  resize_segment(*segment, kSegmentOverheadBytes);
+}
+
+bool BlockIndex::add_block(const BlockLocation& location) {
+  const TableEntry& entry = location.entry;
+  Stripe& stripe = stripes_[entry.id.stripe];
+  if (!stripe.try_emplace(entry.id.column, location).second) return false;
+  Segment& segment = *location.segment;
+  segment.stripes.insert(entry.id.stripe);
+  ++segment.block_count;
+  ++block_count_;
+  own_block_count_ += segment.is_own ? 1 : 0;
+  add_padding(segment, get_charged_size(entry.size));
+  return true;
+}
+
+bool BlockIndex::erase_block(const BlockLocation& location) {
+  const TableEntry& entry = location.entry;
+  const std::optional<BlockLocation> found = find_block(entry.id);
+  if (!found || found->segment != location.segment || found->entry != entry) return false;
+  Stripe& stripe = stripes_.at(entry.id.stripe);
+  stripe.erase(entry.id.column);
+  if (stripe.empty()) stripes_.erase(entry.id.stripe);
+  Segment& segment = *location.segment;
+  --segment.block_count;
+  --block_count_;
+  own_block_count_ -= segment.is_own ? 1 : 0;
+  resize_segment(segment, segment.size_bytes - pad_block_size(entry.size));
+  return true;
+}
+
+void BlockIndex::remove_segment(const SegmentPointer& segment) {
+  if (segment->is_removed) return;
+  std::vector<BlockLocation> locations;
+  for (const uint64_t stripe : segment->stripes) {
+    const auto found = stripes_.find(stripe);
+    if (found == stripes_.end()) continue;
+    for (const BlockLocation& location : found->second | std::views::values) {
+      if (location.segment == segment) locations.push_back(location);
+    }
+  }
+  for (const BlockLocation& location : locations) erase_block(location);
+  resize_segment(*segment, 0);
+  segment->is_removed = true;
+  own_segment_count_ -= segment->is_own ? 1 : 0;
+  segments_.erase(segment);
+}
+
+void BlockIndex::add_padding(Segment& segment, uint64_t size_bytes) {
+  resize_segment(segment, segment.size_bytes + size_bytes);
+}
+
+void BlockIndex::resize_segment(Segment& segment, uint64_t size_bytes) {
+  const uint64_t growth_bytes = size_bytes - segment.size_bytes;  // Modulo 2^64.
+  segment.size_bytes = size_bytes;
+  if (segment.is_own) disk_bytes_ += growth_bytes;
+  input_bytes_[segment.label.id] += growth_bytes;
+  if (input_bytes_[segment.label.id] == 0) input_bytes_.erase(segment.label.id);
+}
+
+std::optional<BlockLocation> BlockIndex::find_block(BlockId id) const {
+  const auto stripe = stripes_.find(id.stripe);
+  if (stripe == stripes_.end()) return std::nullopt;
+  const auto block = stripe->second.find(id.column);
+  if (block == stripe->second.end()) return std::nullopt;
+  return block->second;
+}
+
+void BlockIndex::start_job(BlockUsage& usage) { running_jobs_.insert(&usage); }
+
+void BlockIndex::finish_job(BlockUsage& usage) {
+  running_jobs_.erase(&usage);
+  ++generation_;
+  for (const SegmentPointer& segment : usage.segments) --segment->user_count;
+  if (!usage.full_generation) return;
+  for (const SegmentPointer& segment : segments_) {
+    if (!usage.segments.contains(segment) && shares_stripe(*segment, usage)) segment->is_stale = true;
+  }
+}
+
+bool BlockIndex::mark_used(BlockUsage& usage, const SegmentPointer& segment) {
+  segment->is_stale = false;
+  if (!usage.segments.insert(segment).second) return false;
+  ++segment->user_count;
+  return true;
+}
+
+bool BlockIndex::is_evictable(const Segment& segment, const BlockUsage* requester) const {
+  if (!segment.is_own || segment.user_count != 0) return false;
+  return segment.is_stale || std::ranges::none_of(running_jobs_, [&](const BlockUsage* usage) {
+           return !(usage == requester && usage->replaces_unused_blocks) && shares_stripe(segment, *usage);
+         });
+}
+
+SegmentPointer BlockIndex::select_victim(BlockUsage* usage) const {
+  if (usage != nullptr && usage->full_generation == generation_) return nullptr;
+  const auto get_rank = [&](const Segment& segment) {
+    return std::tuple(!segment.is_stale && usage != nullptr && shares_stripe(segment, *usage), segment.use_time_ms);
+  };
+  SegmentPointer victim;
+  for (const SegmentPointer& segment : segments_) {
+    if (is_evictable(*segment, usage) && (!victim || get_rank(*segment) < get_rank(*victim))) victim = segment;
+  }
+  if (!victim && usage != nullptr) usage->full_generation = generation_;
+  return victim;
+}
+
+uint64_t BlockIndex::sum_evictable_bytes(uint64_t max_bytes) const {
+  uint64_t size_bytes = 0;
+  for (const SegmentPointer& segment : segments_) {
+    if (size_bytes >= max_bytes) break;
+    if (is_evictable(*segment, nullptr)) size_bytes += segment->size_bytes;
+  }
+  return size_bytes;
+}
+
+uint64_t BlockIndex::estimate_memory_bytes() const {
+  constexpr uint64_t kBytesPerBlock = 112;
+  constexpr uint64_t kBytesPerSegment = 2048;
+  return own_block_count_ * kBytesPerBlock + own_segment_count_ * kBytesPerSegment;
+}
+
+uint64_t BlockIndex::get_input_bytes(uint64_t input_id) const {
+  const auto found = input_bytes_.find(input_id);
+  return found == input_bytes_.end() ? 0 : found->second;
+}
+
+ColumnGroupSet BlockIndex::get_column_groups(uint64_t stripe) const {
+  ColumnGroupSet groups;
+  if (const auto found = stripes_.find(stripe); found != stripes_.end()) {
+    for (const BlockLocation& location : found->second | std::views::values)
+      groups.set(location.entry.column_group % groups.size());
+  }
+  return groups;
+}
+
+std::vector<InputSummary> BlockIndex::list_inputs() const {
+  std::map<uint64_t, InputSummary> inputs;
+  for (const SegmentPointer& segment : segments_) {
+    InputSummary& input = inputs[segment->label.id];
+    input.label = segment->label;
+    input.totals.block_count += segment->block_count;
+    input.totals.size_bytes += segment->size_bytes;
+    input.use_time_ms = std::max(input.use_time_ms, segment->use_time_ms);
+  }
+  const auto values = inputs | std::views::values;
+  return {values.begin(), values.end()};
+}
+
+}  // namespace exactsplit

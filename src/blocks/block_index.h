@@ -1,0 +1,119 @@
+#pragma once
+
+#include <bitset>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <set>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+#include "blocks/segment_format.h"
+
+namespace exactsplit {
+
+struct Segment {
+  std::filesystem::path path;  // This and the next two are constant.
+  InputLabel label;
+  bool is_own = true;  // Another worker's segment is neither charged nor evicted.
+
+  uint64_t size_bytes = 0;
+  uint32_t block_count = 0;
+  int64_t use_time_ms = 0;
+  uint32_t user_count = 0;
+  bool is_stale = false;  // A job on its stripes lacked room, and has ended without using it.
+  bool is_removed = false;
+  std::set<uint64_t> stripes;
+};
+
+using SegmentPointer = std::shared_ptr<Segment>;
+
+struct BlockLocation {
+  SegmentPointer segment;
+  TableEntry entry;
+};
+
+// What one running job has used.
+struct BlockUsage {
+  // Whether the job may evict unused segments of its own stripes, such as those with earlier edges.
+  bool replaces_unused_blocks = false;
+  std::unordered_set<uint64_t> stripes;
+  std::unordered_set<SegmentPointer> segments;
+  std::optional<uint64_t> full_generation;  // When the job last found nothing to evict.
+};
+
+// By BlockKey::column_group, modulo the size.
+using ColumnGroupSet = std::bitset<512>;
+
+struct BlockTotals {
+  uint64_t block_count = 0;
+  uint64_t size_bytes = 0;
+};
+
+struct InputSummary {
+  InputLabel label;
+  BlockTotals totals;
+  int64_t use_time_ms = 0;
+};
+
+// Finds the blocks of a BlockStore, and chooses the segments to evict: the least recently used one that no running job
+// has used or is likely to use. A job is likely to use the segments with a stripe that it has asked for, so repeated
+// scans of three times the capacity keep the same third, while other rows replace them at once. Performs no I/O. Not
+// thread-safe.
+class BlockIndex {
+ public:
+  void add_segment(const SegmentPointer& segment);
+  // Returns false, and does nothing, if the id exists.
+  bool add_block(const BlockLocation& location);
+  // Does nothing unless the id is at `location`. Returns whether it was.
+  bool erase_block(const BlockLocation& location);
+  void remove_segment(const SegmentPointer& segment);
+  // Charges space that holds no indexed block.
+  void add_padding(Segment& segment, uint64_t size_bytes);
+
+  [[nodiscard]] std::optional<BlockLocation> find_block(BlockId id) const;
+
+  // `usage` must stay at its address between these two.
+  void start_job(BlockUsage& usage);
+  void finish_job(BlockUsage& usage);
+  // Returns whether this is the job's first use of the segment.
+  static bool mark_used(BlockUsage& usage, const SegmentPointer& segment);
+
+  // Returns null if there is none. `usage` is null for a request of the spill file.
+  [[nodiscard]] SegmentPointer select_victim(BlockUsage* usage) const;
+  [[nodiscard]] uint64_t sum_evictable_bytes(uint64_t max_bytes) const;
+
+  // Of the own segments.
+  [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
+  [[nodiscard]] uint64_t estimate_memory_bytes() const;
+  [[nodiscard]] size_t get_block_count() const { return block_count_; }
+  [[nodiscard]] const std::unordered_set<SegmentPointer>& get_segments() const { return segments_; }
+  [[nodiscard]] uint64_t get_input_bytes(uint64_t input_id) const;
+  [[nodiscard]] ColumnGroupSet get_column_groups(uint64_t stripe) const;
+  [[nodiscard]] std::vector<InputSummary> list_inputs() const;
+
+ private:
+  using Stripe = std::unordered_map<uint64_t, BlockLocation>;  // By column.
+
+  [[nodiscard]] bool is_evictable(const Segment& segment, const BlockUsage* requester) const;
+  void resize_segment(Segment& segment, uint64_t size_bytes);
+
+  std::unordered_map<uint64_t, Stripe> stripes_;
+  std::unordered_set<SegmentPointer> segments_;
+  std::unordered_map<uint64_t, uint64_t> input_bytes_;  // By the label's id.
+  std::unordered_set<const BlockUsage*> running_jobs_;
+  uint64_t disk_bytes_ = 0;
+  size_t block_count_ = 0;
+  size_t own_block_count_ = 0;
+  size_t own_segment_count_ = 0;
+  uint64_t generation_ = 0;  // Grows when segments may become evictable.
+};
+
+// Returns the disk space that a block is charged.
+constexpr uint64_t get_charged_size(uint64_t size) { return pad_block_size(size) + kTableEntryBytes; }
+// The header, and the table's last page.
+inline constexpr uint64_t kSegmentOverheadBytes = 2 * kSegmentPageBytes;
+
+}  // namespace exactsplit

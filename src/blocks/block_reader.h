@@ -1,0 +1,60 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <future>
+#include <list>
+#include <mutex>
+#include <unordered_map>
+
+#include "blocks/block_index.h"
+#include "blocks/segment_file.h"
+#include "cache/cache.h"
+#include "common/io_thread_pool.h"
+
+namespace exactsplit {
+
+// Reads blocks on its own threads, so that a hung disk blocks no task for long. Prefetches start in the order of their
+// requests, while the unused ones hold at most `max_prefetch_bytes` or one block. Checks no content. Thread-safe.
+class BlockReader {
+ public:
+  explicit BlockReader(uint64_t max_prefetch_bytes) : max_prefetch_bytes_(max_prefetch_bytes) {}
+
+  // Returns null after an error or a timeout. `cache` only allocates.
+  SharedBuffer read_block(const BlockLocation& location, IoMode mode, JobCache& cache);
+  void prefetch_block(const BlockLocation& location, IoMode mode, JobCache& cache);
+
+  // Frees the prefetches that were requested with `cache`.
+  void cancel_prefetches(const JobCache& cache);
+
+  // Returns whether a read has timed out and still runs. All reads then fail at once.
+  [[nodiscard]] bool is_stalled();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using Result = std::shared_future<SharedBuffer>;
+
+  struct Prefetch {
+    BlockLocation location;
+    const JobCache* requester = nullptr;
+    Result result;  // Invalid until the read starts.
+    Clock::time_point start_time;
+  };
+  using PrefetchList = std::list<Prefetch>;
+
+  Result start_read(const BlockLocation& location, IoMode mode, JobCache& cache);
+  // These require mutex_.
+  void start_prefetches(JobCache& cache);
+  Result take_prefetch(PrefetchList::iterator prefetch);
+
+  const uint64_t max_prefetch_bytes_;
+  std::mutex mutex_;
+  PrefetchList waiting_prefetches_;  // Both lists have the oldest first.
+  PrefetchList started_prefetches_;
+  std::unordered_map<uint64_t, PrefetchList::iterator> prefetches_by_checksum_;
+  uint64_t started_bytes_ = 0;
+  Result stalled_read_;
+  IoThreadPool threads_{8};
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,408 @@
+#include "blocks/block_store.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <future>
+#include <utility>
+
+#include "blocks/segment_file.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kMemoryDivisor = 32;
+constexpr uint64_t kMaxQueueBytes = 128 * kMebibyte;
+// A segment is the unit of eviction, so it holds at most 1/32 of the limit, or one block.
+constexpr uint64_t kMinSegmentCount = 32;
+constexpr uint64_t kMaxSegmentBytes = 256 * kMebibyte;
+constexpr uint64_t kMaxFileBytes = 1024 * kMebibyte;
+constexpr uint64_t kMaxWriteBytes = 8 * kMebibyte;
+constexpr size_t kMaxWriteBlockCount = 512;
+constexpr std::chrono::seconds kWriteRetryDelay{10};
+constexpr std::chrono::seconds kStopTimeout{1};
+constexpr std::chrono::seconds kDropTimeout{2};
+
+// A write past RLIMIT_FSIZE would terminate the process with SIGXFSZ.
+uint64_t find_max_file_bytes() {
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  return std::min<uint64_t>(limit.rlim_cur, kMaxFileBytes);
+}
+
+int64_t get_time_ms() {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch())
+      .count();
+}
+
+uint64_t compute_content_checksum(const BlockKey& key, const Buffer& content) {
+  return compute_block_checksum(key, {content.get_span<char>().data(), content.size()});
+}
+
+uint64_t subtract_or_zero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+}  // namespace
+
+BlockStore::BlockStore(const BlockStoreOptions& options, Cache& cache)
+    : options_(options),
+      max_queue_bytes_(std::min(options.memory_bytes / kMemoryDivisor, kMaxQueueBytes)),
+      max_file_bytes_(find_max_file_bytes()),
+      cache_(cache),
+      directory_(options.owner) {
+  if (!is_enabled()) return;
+  const std::lock_guard lock(mutex_);
+  if (!directory_.get_path().empty()) load_directory(directory_.get_path(), /*is_own=*/true);
+  if (options_.is_temporary) {
+    for (const fs::path& directory : list_block_directories(options_.owner)) {
+      if (directory != directory_.get_path()) load_directory(directory, /*is_own=*/false);
+    }
+  } else if (index_.get_disk_bytes() != 0) {
+    make_room(nullptr, 0);  // The limits may be lower than before.
+  }
+  update_page_cache_share();
+  cache_.get_disk_tier().set_sharer(this);
+  std::ignore =
+      cleanup_thread_.try_submit_task([this] { remove_abandoned_directories(options_.owner.cache_directory); });
+}
+
+BlockStore::~BlockStore() {
+  cache_.get_disk_tier().set_sharer(nullptr);
+  if (is_enabled()) wait_for_writes(kStopTimeout);
+}
+
+void BlockStore::load_directory(const fs::path& directory, bool is_own) {
+  for (const fs::path& path : list_segment_files(directory)) {
+    const std::optional<LoadedSegment> loaded = load_segment_file(path);
+    if (!loaded) continue;
+    const auto segment = std::make_shared<Segment>(Segment{
+        .path = path, .label = loaded->table.label, .is_own = is_own, .use_time_ms = loaded->modification_time_ms});
+    index_.add_segment(segment);
+    for (const TableEntry& entry : loaded->table.entries) index_.add_block({segment, entry});
+    index_.add_padding(*segment, subtract_or_zero(loaded->allocated_bytes, segment->size_bytes));
+    if (segment->block_count == 0 && is_own) remove_segment(segment);
+    if (segment->block_count == 0 && loaded->table.entries.empty()) index_.remove_segment(segment);
+  }
+}
+
+void BlockStore::update_page_cache_share() {
+  // A temporary worker counts the blocks of all directories itself.
+  const size_t worker_count = options_.is_temporary ? 1 : list_block_directories(options_.owner).size();
+  page_cache_share_bytes_ = options_.page_cache_bytes / std::max<size_t>(worker_count, 1);
+}
+
+void BlockStore::start_job(BlockUsage& usage) {
+  const std::lock_guard lock(mutex_);
+  index_.start_job(usage);
+}
+
+void BlockStore::finish_job(BlockUsage& usage, const JobCache& cache) {
+  reader_.cancel_prefetches(cache);
+  const std::lock_guard lock(mutex_);
+  index_.finish_job(usage);
+}
+
+std::optional<BlockLocation> BlockStore::find_and_use(BlockUsage& usage, BlockId id) {
+  usage.stripes.insert(id.stripe);
+  std::optional<BlockLocation> location = index_.find_block(id);
+  if (location && BlockIndex::mark_used(usage, location->segment)) {
+    location->segment->use_time_ms = get_time_ms();
+    std::ignore = write_thread_.try_submit_task(
+        [segment = location->segment] { ::utimensat(AT_FDCWD, segment->path.c_str(), nullptr, 0); });
+  }
+  return location;
+}
+
+IoMode BlockStore::choose_io_mode(const Segment& segment) const {
+  return index_.get_input_bytes(segment.label.id) < page_cache_share_bytes_ ? IoMode::kBuffered : IoMode::kDirect;
+}
+
+BlockInsertion BlockStore::insert_block(BlockUsage& usage, const BlockKey& key, const SharedBuffer& content,
+                                        const InputLabel& label, std::chrono::nanoseconds timeout) {
+  const TableEntry entry{.id = compute_block_id(key),
+                         .checksum = compute_content_checksum(key, *content),
+                         .size = static_cast<uint32_t>(content->size()),
+                         .column_group = key.column_group};
+  const auto has_queue_room = [&] {
+    return queued_write_bytes_ == 0 || queued_write_bytes_ + get_charged_size(entry.size) <= max_queue_bytes_;
+  };
+  std::unique_lock lock(mutex_);
+  if (find_and_use(usage, entry.id) || !accepts_block(content->size())) return {};
+  const Clock::time_point start_time = Clock::now();
+  const bool has_room = write_finished_.wait_for(lock, timeout, has_queue_room);
+  const Clock::duration wait_time = Clock::now() - start_time;
+  if (!has_room && wait_time >= kWriteRetryDelay) report_write_failure("the disk does not respond");
+  return {has_room && !find_and_use(usage, entry.id) && queue_write(usage, entry, content, label), wait_time};
+}
+
+bool BlockStore::queue_write(BlockUsage& usage, TableEntry entry, const SharedBuffer& content,
+                             const InputLabel& label) {
+  if (!make_room(&usage, get_charged_size(entry.size) + kSegmentOverheadBytes) ||
+      !write_thread_.try_submit_task([this] { write_next_blocks(); })) {
+    return false;
+  }
+  OpenSegment* open = open_segment(label, entry.size);
+  if (open == nullptr) return false;
+  entry.offset = std::exchange(open->end_offset, open->end_offset + pad_block_size(entry.size));
+  entry.table_index = open->entry_count++;
+  open->segment->use_time_ms = get_time_ms();
+  index_.add_block({open->segment, entry});
+  BlockIndex::mark_used(usage, open->segment);
+  write_queue_.push_back({{open->segment, entry}, content});
+  unwritten_blocks_[entry.checksum] = content;
+  queued_write_bytes_ += get_charged_size(entry.size);
+  return true;
+}
+
+bool BlockStore::accepts_block(uint64_t size_bytes) const {
+  return Clock::now() >= write_retry_time_ && kSegmentDataOffset + pad_block_size(size_bytes) <= max_file_bytes_ &&
+         get_charged_size(size_bytes) + kSegmentOverheadBytes <= options_.disk_bytes;
+}
+
+BlockStore::OpenSegment* BlockStore::open_segment(const InputLabel& label, uint64_t size_bytes) {
+  const uint64_t max_end_offset = std::min(
+      max_file_bytes_, kSegmentDataOffset + std::min(options_.disk_bytes / kMinSegmentCount, kMaxSegmentBytes));
+  if (const auto found = open_segments_.find(label.id); found != open_segments_.end()) {
+    OpenSegment& open = found->second;
+    if (open.entry_count < kMaxSegmentBlockCount && open.end_offset + pad_block_size(size_bytes) <= max_end_offset)
+      return &open;
+  }
+  if (!directory_.ensure_directory()) {
+    report_write_failure("cannot create and lock a private subdirectory");
+    return nullptr;
+  }
+  update_page_cache_share();
+  const auto segment = std::make_shared<Segment>(Segment{directory_.create_segment_path(), label});
+  index_.add_segment(segment);
+  return &(open_segments_[label.id] = {segment});
+}
+
+void BlockStore::write_next_blocks() {
+  std::unique_lock lock(mutex_);
+  if (write_queue_.empty()) return;
+  const SegmentPointer segment = write_queue_.front().location.segment;
+  std::vector<TableEntry> entries;
+  std::vector<SharedBuffer> contents;
+  uint64_t size_bytes = 0;
+  while (!write_queue_.empty() && write_queue_.front().location.segment == segment && size_bytes < kMaxWriteBytes &&
+         entries.size() < kMaxWriteBlockCount) {
+    entries.push_back(write_queue_.front().location.entry);
+    contents.push_back(std::move(write_queue_.front().content));
+    size_bytes += get_charged_size(entries.back().size);
+    write_queue_.pop_front();
+  }
+  if (!segment->is_removed) {
+    const IoMode mode = choose_io_mode(*segment);
+    lock.unlock();
+    std::error_code error;
+    if (entries.front().table_index == 0) error = create_segment_file(segment->path, segment->label);
+    if (!error) error = append_blocks(segment->path, entries, contents, mode);
+    lock.lock();
+    if (error) {
+      report_write_failure(error.message());
+      remove_segment(segment);
+    } else {
+      statistics_.written_bytes += size_bytes;
+    }
+  }
+  for (const TableEntry& entry : entries) unwritten_blocks_.erase(entry.checksum);
+  queued_write_bytes_ -= size_bytes;
+  write_finished_.notify_all();
+}
+
+void BlockStore::report_write_failure(const std::string& reason) {
+  ++statistics_.error_count;
+  write_retry_time_ = Clock::now() + kWriteRetryDelay;
+  if (std::exchange(has_logged_failure_, true)) return;
+  spdlog::warn("cannot write blocks in directory={}: {}; their bins are computed from the input again",
+               options_.owner.cache_directory.string(), reason);
+}
+
+void BlockStore::wait_for_writes(std::chrono::nanoseconds timeout) {
+  const auto promise = std::make_shared<std::promise<void>>();
+  const std::future<void> completion = promise->get_future();
+  if (write_thread_.try_submit_task([promise] { promise->set_value(); })) completion.wait_for(timeout);
+}
+
+SharedBuffer BlockStore::read_block(BlockUsage& usage, const BlockKey& key, JobCache& cache) {
+  const BlockId id = compute_block_id(key);
+  std::unique_lock lock(mutex_);
+  const std::optional<BlockLocation> location = find_and_use(usage, id);
+  if (!location) return nullptr;
+  const auto unwritten = unwritten_blocks_.find(location->entry.checksum);
+  SharedBuffer content = unwritten != unwritten_blocks_.end() ? unwritten->second : nullptr;
+  const IoMode mode = choose_io_mode(*location->segment);
+  lock.unlock();
+  if (!content) content = reader_.read_block(*location, mode, cache);
+  if (!content && reader_.is_stalled()) return nullptr;
+  const bool is_valid = content && compute_content_checksum(key, *content) == location->entry.checksum;
+  lock.lock();
+  if (is_valid) {
+    statistics_.read_bytes += content->size();
+    return content;
+  }
+  ++statistics_.error_count;
+  erase_location(*location);
+  return nullptr;
+}
+
+void BlockStore::prefetch_block(BlockUsage& usage, const BlockKey& key, JobCache& cache) {
+  const BlockId id = compute_block_id(key);
+  std::unique_lock lock(mutex_);
+  const std::optional<BlockLocation> location = find_and_use(usage, id);
+  if (!location || unwritten_blocks_.contains(location->entry.checksum)) return;
+  const IoMode mode = choose_io_mode(*location->segment);
+  lock.unlock();
+  reader_.prefetch_block(*location, mode, cache);
+}
+
+std::optional<uint64_t> BlockStore::use_block(BlockUsage& usage, const BlockKey& key) {
+  const BlockId id = compute_block_id(key);
+  const std::lock_guard lock(mutex_);
+  const std::optional<BlockLocation> location = find_and_use(usage, id);
+  return location ? std::optional<uint64_t>(location->entry.size) : std::nullopt;
+}
+
+void BlockStore::erase_block(const BlockKey& key) {
+  const std::lock_guard lock(mutex_);
+  if (const std::optional<BlockLocation> location = index_.find_block(compute_block_id(key))) erase_location(*location);
+}
+
+void BlockStore::erase_location(const BlockLocation& location) {
+  if (!index_.erase_block(location)) return;
+  if (location.segment->block_count == 0 && location.segment->is_own) return remove_segment(location.segment);
+  std::ignore =
+      write_thread_.try_submit_task([location] { erase_stored_block(location.segment->path, location.entry); });
+}
+
+void BlockStore::remove_segment(const SegmentPointer& segment) {
+  if (segment->is_removed) return;
+  const uint64_t size_bytes = segment->size_bytes;
+  const auto remove_file = [this, segment, size_bytes] {
+    ::unlink(segment->path.c_str());
+    const std::lock_guard lock(mutex_);
+    queued_removal_bytes_ -= size_bytes;
+  };
+  if (write_thread_.try_submit_task(remove_file)) {
+    queued_removal_bytes_ += size_bytes;
+  } else {
+    ::unlink(segment->path.c_str());
+  }
+  const auto open = open_segments_.find(segment->label.id);
+  if (open != open_segments_.end() && open->second.segment == segment) open_segments_.erase(open);
+  index_.remove_segment(segment);
+}
+
+uint64_t BlockStore::compute_excess_bytes(uint64_t size_bytes, uint64_t available_bytes) const {
+  const uint64_t used_bytes = index_.get_disk_bytes() + cache_.get_disk_tier().get_table().get_used_bytes();
+  return std::max({subtract_or_zero(used_bytes + size_bytes, options_.disk_bytes),
+                   subtract_or_zero(queued_write_bytes_ + size_bytes, available_bytes + queued_removal_bytes_)});
+}
+
+bool BlockStore::make_room(BlockUsage* usage, uint64_t size_bytes) {
+  const fs::path& directory = options_.owner.cache_directory;
+  uint64_t available_bytes = measure_available_bytes(directory);
+  if (const uint64_t excess_bytes = compute_excess_bytes(size_bytes, available_bytes)) {
+    cache_.get_disk_tier().get_table().evict_finished_entries(excess_bytes);
+    available_bytes = measure_available_bytes(directory);
+  }
+  while (compute_excess_bytes(size_bytes, available_bytes) != 0 || is_index_full()) {
+    if (!evict_segment(usage)) return false;
+  }
+  return true;
+}
+
+bool BlockStore::is_index_full() const {
+  return index_.estimate_memory_bytes() >= std::max(options_.memory_bytes / kMemoryDivisor, kMebibyte);
+}
+
+bool BlockStore::evict_segment(BlockUsage* usage) {
+  const SegmentPointer victim = index_.select_victim(usage);
+  if (!victim) return false;
+  statistics_.evicted_bytes += victim->size_bytes;
+  remove_segment(victim);
+  return true;
+}
+
+bool BlockStore::can_insert_block(BlockUsage& usage, uint64_t size_bytes) {
+  const uint64_t available_bytes = measure_available_bytes(options_.owner.cache_directory);
+  const std::lock_guard lock(mutex_);
+  if (!accepts_block(size_bytes)) return false;
+  const uint64_t excess_bytes =
+      compute_excess_bytes(get_charged_size(size_bytes) + kSegmentOverheadBytes, available_bytes);
+  return (!is_index_full() && excess_bytes <= cache_.get_disk_tier().get_table().sum_finished_bytes()) ||
+         index_.select_victim(&usage) != nullptr;
+}
+
+uint64_t BlockStore::get_used_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return index_.get_disk_bytes();
+}
+
+uint64_t BlockStore::sum_evictable_bytes(uint64_t max_bytes) const {
+  const std::lock_guard lock(mutex_);
+  return index_.sum_evictable_bytes(max_bytes);
+}
+
+void BlockStore::evict_bytes(uint64_t size_bytes) {
+  std::unique_lock lock(mutex_);
+  const uint64_t max_bytes = subtract_or_zero(index_.get_disk_bytes(), size_bytes);
+  while (index_.get_disk_bytes() > max_bytes && evict_segment(nullptr)) {
+  }
+  lock.unlock();
+  wait_for_writes(kStopTimeout);
+}
+
+ColumnGroupSet BlockStore::get_column_groups(ByteView stripe) const {
+  const uint64_t stripe_hash = hash_key_part(stripe);
+  const std::lock_guard lock(mutex_);
+  const auto cached = cached_column_groups_.find(stripe_hash);
+  return index_.get_column_groups(stripe_hash) |
+         (cached != cached_column_groups_.end() ? cached->second : ColumnGroupSet());
+}
+
+void BlockStore::record_cached_block(const BlockKey& key) {
+  constexpr uint64_t kMinCachedStripeBytes = uint64_t{64} << 10;
+  const std::lock_guard lock(mutex_);
+  if (cached_column_groups_.size() > options_.memory_bytes / kMinCachedStripeBytes) cached_column_groups_.clear();
+  ColumnGroupSet& groups = cached_column_groups_[hash_key_part(key.stripe)];
+  groups.set(key.column_group % groups.size());
+}
+
+uint64_t BlockStore::measure_capacity_bytes() const {
+  return std::min(options_.disk_bytes, get_used_bytes() + measure_available_bytes(options_.owner.cache_directory));
+}
+
+std::vector<InputSummary> BlockStore::list_inputs() const {
+  const std::lock_guard lock(mutex_);
+  return index_.list_inputs();
+}
+
+std::vector<InputSummary> BlockStore::drop_inputs(std::optional<uint64_t> input_id) {
+  std::unique_lock lock(mutex_);
+  std::vector<InputSummary> inputs = index_.list_inputs();
+  std::erase_if(inputs, [&](const InputSummary& input) { return input_id && input.label.id != input_id; });
+  for (const SegmentPointer& segment : std::vector(index_.get_segments().begin(), index_.get_segments().end())) {
+    if (!input_id || segment->label.id == input_id) remove_segment(segment);
+  }
+  cached_column_groups_.clear();
+  lock.unlock();
+  if (!input_id || !inputs.empty()) JobCache(cache_).erase_entries_with_prefix({std::string(kBlockCachePrefix)});
+  wait_for_writes(kDropTimeout);
+  return inputs;
+}
+
+BlockStoreStatistics BlockStore::get_statistics() const {
+  const std::lock_guard lock(mutex_);
+  BlockStoreStatistics statistics = statistics_;
+  statistics.block_count = index_.get_block_count();
+  statistics.disk_bytes = index_.get_disk_bytes();
+  return statistics;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,152 @@
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "blocks/block_directory.h"
+#include "blocks/block_index.h"
+#include "blocks/block_reader.h"
+#include "cache/cache.h"
+#include "cache/disk_tier.h"
+
+namespace exactsplit {
+
+// Begins the CacheKey of a block in memory.
+inline constexpr std::string_view kBlockCachePrefix = "block/";
+
+struct BlockStoreOptions {
+  BlockOwner owner;
+  uint64_t disk_bytes = 0;    // Shared with the Cache's spill file. 0 disables the store.
+  uint64_t memory_bytes = 0;  // Of the Cache. The index, the write queue and the prefetches each take up to 1/32.
+  // The memory that the cluster's workers on this machine may expect of the page cache, together. An input whose blocks
+  // exceed their share of it uses direct I/O.
+  uint64_t page_cache_bytes = 0;
+  // The worker serves one command. It also reads the directories of the cluster's other workers on this machine.
+  bool is_temporary = false;
+};
+
+struct BlockStoreStatistics {
+  uint64_t block_count = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
+  uint64_t evicted_bytes = 0;
+  uint64_t error_count = 0;  // Failed writes, and unreadable or corrupt blocks.
+};
+
+struct BlockInsertion {
+  bool is_new = false;
+  std::chrono::nanoseconds wait_time{};  // For the write queue.
+};
+
+// The blocks on one worker's disk, in append-only segment files (journal/block-store.md). They survive restarts. After
+// a power loss or any damage to the files, a block is intact or absent. Jobs use the store through JobBlocks. No method
+// throws for an I/O error. Thread-safe.
+class BlockStore final : private DiskSharer {
+ public:
+  // Loads the tables that an earlier process has left. Creates no file. `cache` must outlive the store.
+  BlockStore(const BlockStoreOptions& options, Cache& cache);
+  // Waits briefly for the queued writes.
+  ~BlockStore() override;
+
+  [[nodiscard]] bool is_enabled() const { return options_.disk_bytes != 0; }
+  [[nodiscard]] bool is_temporary() const { return options_.is_temporary; }
+
+  // Methods that take `usage` must be called between these two. `cache` is the job's.
+  void start_job(BlockUsage& usage);
+  void finish_job(BlockUsage& usage, const JobCache& cache);
+
+  // Queues the write, unless `key` exists, there is no room, or the queue stays full for `timeout`. The block can be
+  // read at once.
+  BlockInsertion insert_block(BlockUsage& usage, const BlockKey& key, const SharedBuffer& content,
+                              const InputLabel& label, std::chrono::nanoseconds timeout);
+  // Returns null if the block is absent, and also erases it if it is unreadable or corrupt.
+  SharedBuffer read_block(BlockUsage& usage, const BlockKey& key, JobCache& cache);
+  void prefetch_block(BlockUsage& usage, const BlockKey& key, JobCache& cache);
+  // Returns the block's size if it is present, and protects it from eviction.
+  std::optional<uint64_t> use_block(BlockUsage& usage, const BlockKey& key);
+  void erase_block(const BlockKey& key);
+  [[nodiscard]] bool can_insert_block(BlockUsage& usage, uint64_t size_bytes);
+  // Returns once the writes and removals that are now queued have ended, or after `timeout`.
+  void wait_for_writes(std::chrono::nanoseconds timeout);
+
+  // Returns the groups of which the worker has any block with this BlockKey::stripe: on disk, or recently in memory. A
+  // hint for placement, without I/O or any effect on eviction.
+  [[nodiscard]] ColumnGroupSet get_column_groups(ByteView stripe) const;
+  // Makes that include a block that may only be in memory.
+  void record_cached_block(const BlockKey& key);
+  // Returns the most that the store may hold under its limit and the file system's free space.
+  [[nodiscard]] uint64_t measure_capacity_bytes() const;
+
+  [[nodiscard]] std::vector<InputSummary> list_inputs() const;
+  // Removes the blocks of one input, or of all, and returns what they were. Empties the blocks' memory cache.
+  std::vector<InputSummary> drop_inputs(std::optional<uint64_t> input_id);
+
+  [[nodiscard]] BlockStoreStatistics get_statistics() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct OpenSegment {
+    SegmentPointer segment;
+    uint32_t end_offset = kSegmentDataOffset;
+    uint32_t entry_count = 0;
+  };
+  struct QueuedWrite {
+    BlockLocation location;
+    SharedBuffer content;
+  };
+
+  [[nodiscard]] uint64_t get_used_bytes() const override;
+  [[nodiscard]] uint64_t sum_evictable_bytes(uint64_t max_bytes) const override;
+  void evict_bytes(uint64_t size_bytes) override;
+
+  void load_directory(const std::filesystem::path& directory, bool is_own);
+  void write_next_blocks();
+
+  // The remaining methods require mutex_.
+  std::optional<BlockLocation> find_and_use(BlockUsage& usage, BlockId id);
+  void update_page_cache_share();
+  [[nodiscard]] IoMode choose_io_mode(const Segment& segment) const;
+  [[nodiscard]] bool accepts_block(uint64_t size_bytes) const;
+  // Returns by how many bytes the store would exceed a limit with `size_bytes` more.
+  [[nodiscard]] uint64_t compute_excess_bytes(uint64_t size_bytes, uint64_t available_bytes) const;
+  bool queue_write(BlockUsage& usage, TableEntry entry, const SharedBuffer& content, const InputLabel& label);
+  [[nodiscard]] bool is_index_full() const;
+  bool make_room(BlockUsage* usage, uint64_t size_bytes);
+  OpenSegment* open_segment(const InputLabel& label, uint64_t size_bytes);
+  bool evict_segment(BlockUsage* usage);
+  void remove_segment(const SegmentPointer& segment);
+  void erase_location(const BlockLocation& location);
+  void report_write_failure(const std::string& reason);
+
+  const BlockStoreOptions options_;
+  const uint64_t max_queue_bytes_;
+  const uint64_t max_file_bytes_;
+  Cache& cache_;
+  mutable std::mutex mutex_;
+  std::condition_variable write_finished_;
+  BlockDirectory directory_;
+  BlockIndex index_;
+  uint64_t page_cache_share_bytes_ = 0;
+  std::unordered_map<uint64_t, OpenSegment> open_segments_;            // By the label's id.
+  std::unordered_map<uint64_t, ColumnGroupSet> cached_column_groups_;  // By stripe.
+  std::deque<QueuedWrite> write_queue_;
+  std::unordered_map<uint64_t, SharedBuffer> unwritten_blocks_;  // By checksum.
+  uint64_t queued_write_bytes_ = 0;
+  uint64_t queued_removal_bytes_ = 0;
+  Clock::time_point write_retry_time_;
+  bool has_logged_failure_ = false;
+  BlockStoreStatistics statistics_;
+  BlockReader reader_{max_queue_bytes_};
+  IoThreadPool cleanup_thread_{1};
+  IoThreadPool write_thread_{1};  // Changes the files, in the order of the index's changes.
+};
+
+}  // namespace exactsplit

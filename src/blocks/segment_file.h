@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <system_error>
+
+#include "blocks/segment_format.h"
+#include "cache/buffer.h"
+
+// The system calls on segment files. Each function opens the file, so a store needs no descriptors. None throws.
+namespace exactsplit {
+
+enum class IoMode : uint8_t {
+  kDirect,  // Or buffered, where the file system lacks direct I/O.
+  kBuffered,
+};
+
+struct LoadedSegment {
+  SegmentTable table;  // Has no entries if the file is no valid segment.
+  uint64_t allocated_bytes = 0;
+  int64_t modification_time_ms = 0;
+};
+
+// Returns nothing after an I/O error.
+std::optional<LoadedSegment> load_segment_file(const std::filesystem::path& path);
+
+// Creates the file with mode 0600.
+std::error_code create_segment_file(const std::filesystem::path& path, const InputLabel& label);
+
+// Writes the `contents`, and then their `entries`, which are consecutive in the table and in the file.
+std::error_code append_blocks(const std::filesystem::path& path, std::span<const TableEntry> entries,
+                              std::span<const SharedBuffer> contents, IoMode mode);
+
+// Invalidates the entry, and returns the block's space to the file system.
+void erase_stored_block(const std::filesystem::path& path, const TableEntry& entry);
+
+// Return whether they filled `content`, which has entry.size bytes. The second reads only from the page cache.
+bool read_stored_block(const std::filesystem::path& path, const TableEntry& entry, Buffer& content, IoMode mode);
+bool read_cached_block(const std::filesystem::path& path, const TableEntry& entry, Buffer& content);
+
+// Starts to read the block into the page cache.
+void advise_block_read(const std::filesystem::path& path, const TableEntry& entry);
+
+}  // namespace exactsplit
