@@ -106,16 +106,15 @@ bool is_constant_exact(TableFormat format, ValueType type) {
 class Dataset::Implementation {
  public:
   Implementation(const std::shared_ptr<const Inventory>& inventory, const std::vector<bool>& is_pruned, const Job& job,
-                 std::filesystem::path data_directory, JobCache& cache, TaskRunner& task_runner,
-                 const Settings& settings)
+                 InputStorage storage, JobCache& cache, TaskRunner& task_runner, const Settings& settings)
       : inventory_(remove_pruned_files(inventory, is_pruned)),
         pruned_row_count_(inventory->row_count - inventory_->row_count),
         numbering_digest_(compute_numbering_digest(*inventory, is_pruned)),
         task_runner_(task_runner),
         csv_options_(job.input.csv),
         uses_offset_indices_(!job.input.is_unchecked_replay()),
-        data_directory_(std::move(data_directory)),
-        files_(*inventory_, data_directory_),
+        storage_(std::move(storage)),
+        files_(*inventory_, storage_),
         pipeline_(cache),
         parquet_source_(files_, pipeline_, cache, task_runner, !job.input.is_unchecked_replay()),
         csv_source_(files_, pipeline_, job, settings, cache, task_runner),
@@ -356,7 +355,7 @@ class Dataset::Implementation {
   TaskRunner& task_runner_;
   CsvOptions csv_options_;
   bool uses_offset_indices_;
-  std::filesystem::path data_directory_;
+  InputStorage storage_;
   PinnedFiles files_;
   ReadPipeline pipeline_;
   ParquetSource parquet_source_;
@@ -384,12 +383,12 @@ class Dataset::Implementation {
   std::unordered_map<uint64_t, size_t> file_indices_;  // By compute_file_checksum.
 };
 
-Dataset::Dataset(const std::shared_ptr<const Inventory>& inventory, const Job& job,
-                 std::filesystem::path data_directory, JobCache& cache, TaskRunner& task_runner,
-                 const Settings* policy_settings, const std::vector<bool>& is_pruned)
+Dataset::Dataset(const std::shared_ptr<const Inventory>& inventory, const Job& job, InputStorage storage,
+                 JobCache& cache, TaskRunner& task_runner, const Settings* policy_settings,
+                 const std::vector<bool>& is_pruned)
     : settings_(std::make_unique<Settings>(policy_settings != nullptr ? add_job_types(*policy_settings, job.settings)
                                                                       : job.settings)),
-      implementation_(std::make_shared<Implementation>(inventory, is_pruned, job, std::move(data_directory), cache,
+      implementation_(std::make_shared<Implementation>(inventory, is_pruned, job, std::move(storage), cache,
                                                        task_runner, *settings_)),
       read_rules_digest_(implementation_->compute_read_rules_digest(*settings_)) {}
 
@@ -403,6 +402,8 @@ Dataset::Dataset(const Dataset& source, PartitionView /*view*/) : Dataset(source
 }
 
 Dataset::~Dataset() = default;
+
+const InputStorage& Dataset::get_storage() const { return implementation_->storage_; }
 
 uint64_t Dataset::get_pruned_row_count() const { return implementation_->pruned_row_count_; }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,6 +11,7 @@
 #include "input/cells/column_values.h"
 #include "input/cells/row_identity.h"
 #include "input/inventory/inventory.h"
+#include "input/io/input_storage.h"
 #include "model/cell_rules.h"
 
 namespace exactsplit {
@@ -53,9 +53,8 @@ class Dataset {
   // Performs no I/O and keeps no reference to `job`. `cache` and `task_runner` must outlive the dataset.
   // A job that uses a policy reads cells by the CellRules of `policy_settings`, which are copied, and by its own types.
   // If `is_pruned` has an element for each file, the dataset and its get_inventory() omit those for which it is true.
-  Dataset(const std::shared_ptr<const Inventory>& inventory, const Job& job, std::filesystem::path data_directory,
-          JobCache& cache, TaskRunner& task_runner, const Settings* policy_settings = nullptr,
-          const std::vector<bool>& is_pruned = {});
+  Dataset(const std::shared_ptr<const Inventory>& inventory, const Job& job, InputStorage storage, JobCache& cache,
+          TaskRunner& task_runner, const Settings* policy_settings = nullptr, const std::vector<bool>& is_pruned = {});
   // Reads the rows of `source`, sharing its open files and caches, by the CellRules of `settings`, which are copied.
   Dataset(const Dataset& source, const Settings& settings);
   // Reads without I/O, and only one file's rows of a column for which find_partition_key has a result.
@@ -73,6 +72,7 @@ class Dataset {
   // Returns a digest that determines which row each number names.
   [[nodiscard]] const std::string& get_numbering_digest() const;
   [[nodiscard]] const Inventory& get_inventory() const;
+  [[nodiscard]] const InputStorage& get_storage() const;
   // With a RowIdentity and a column name, this determines the values and whether a read is refused.
   [[nodiscard]] const std::string& get_read_rules_digest() const { return read_rules_digest_; }
   // The same for one column, without the rules of the others.

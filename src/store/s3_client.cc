@@ -606,13 +606,12 @@ uint32_t S3Client::get_requests_per_read() { return implementation_->needs_confi
 
 uint64_t S3Client::get_success_count() const { return implementation_->get_success_count(); }
 
-S3Client& get_s3_client() {
-  // Never destroyed: the SDK's static state may be destroyed first, and other threads may have requests in progress.
-  static auto* const client = new S3Client({.confirms_responses = true, .retry_budget = get_process_retry_budget()});
-  return *client;
+std::shared_ptr<S3Client> create_input_s3_client() {
+  return std::make_shared<S3Client>(S3Options{.confirms_responses = true, .retry_budget = get_process_retry_budget()});
 }
 
 S3Client& get_s3_store_client() {
+  // Never destroyed: the SDK's static state may be destroyed first, and other threads may have requests in progress.
   static auto* const client = new S3Client({.is_paced = false, .retry_budget = get_process_retry_budget()});
   return *client;
 }

@@ -125,8 +125,8 @@ class S3Client {
   std::unique_ptr<Implementation> implementation_;
 };
 
-// Returns the process-wide client of input and output, which confirms responses.
-S3Client& get_s3_client();
+// Returns a client of input and output, which confirms responses. A worker has one, in its InputStorage.
+std::shared_ptr<S3Client> create_input_s3_client();
 
 // Returns the process-wide client of stores. It is not paced, so a lease never waits behind reads of input.
 S3Client& get_s3_store_client();

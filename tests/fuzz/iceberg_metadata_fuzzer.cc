@@ -53,7 +53,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const IcebergMetadata metadata("/w/t/metadata/v2.metadata.json",
                                    create_text(data[0], {reinterpret_cast<const char*>(data) + 1, size - 1}));
     const IcebergScan scan = metadata.select_scan({});
-    std::ignore = IcebergFiles("/w/t", {}, metadata).resolve_path(scan.manifest_list_path.value_or(""));
+    std::ignore = IcebergFiles({}, "/w/t", {}, metadata).resolve_path(scan.manifest_list_path.value_or(""));
     std::ignore = metadata.select_scan({.time = "1970-01-01"});
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) std::abort();

@@ -222,7 +222,7 @@ ParquetScanPlan plan_parquet_scan(const Policy& policy, const Job& job) {
     if (is_uri(path))
       throw_refused("cannot export SQL for --input {}: expected a file-system path; {}", quote_text(path),
                     kTableRemedy);
-    if (find_table_format(path)) {
+    if (find_table_format({}, path)) {
       throw_refused("cannot export SQL for --input {}: it is a table, whose files are not its rows; {}",
                     quote_text(path), kTableRemedy);
     }

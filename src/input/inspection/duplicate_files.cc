@@ -68,7 +68,7 @@ FileStatus get_pinned_status(const InputFile& file) { return {file.version, file
 using FilesBySample = std::multimap<std::pair<uint64_t, uint64_t>, const InputFile*>;
 
 // Returns the shared files that have the size and the row count of a local:// file.
-FilesBySample sample_shared_files(const std::vector<InputFile>& files) {
+FilesBySample sample_shared_files(const InputStorage& storage, const std::vector<InputFile>& files) {
   std::set<std::pair<uint64_t, uint64_t>> local_sizes;
   for (const InputFile& file : files) {
     if (is_local_uri(file.uri)) local_sizes.emplace(file.size_bytes, file.row_count);
@@ -79,7 +79,8 @@ FilesBySample sample_shared_files(const std::vector<InputFile>& files) {
   }
   std::vector<uint64_t> checksums(shared_files.size());
   IoTaskRunner().run_parallel(shared_files.size(), [&](size_t index) {
-    checksums[index] = compute_sample_checksum(shared_files[index]->uri, get_pinned_status(*shared_files[index]), {});
+    checksums[index] =
+        compute_sample_checksum(shared_files[index]->uri, get_pinned_status(*shared_files[index]), storage);
   });
   FilesBySample files_by_sample;
   for (size_t index = 0; index < shared_files.size(); ++index)
@@ -95,9 +96,9 @@ bool have_different_value(const Partitions& first, const Partitions& second) {
   });
 }
 
-void check_no_shared_copies(const std::vector<InputFile>& files, const PartitionParser& parser,
-                            TaskRunner& task_runner) {
-  const FilesBySample shared_files = sample_shared_files(files);
+void check_no_shared_copies(const InputStorage& storage, const std::vector<InputFile>& files,
+                            const PartitionParser& parser, TaskRunner& task_runner) {
+  const FilesBySample shared_files = sample_shared_files(storage, files);
   if (shared_files.empty()) return;
   task_runner.run_parallel(files.size(), [&](size_t index) {
     const InputFile& file = files[index];
@@ -105,7 +106,7 @@ void check_no_shared_copies(const std::vector<InputFile>& files, const Partition
     const auto [begin, end] = shared_files.equal_range({file.size_bytes, file.partial_checksum});
     for (const auto& [sample, shared_file] : std::ranges::subrange(begin, end)) {
       if (!have_different_value(parser.parse_partitions(file), parser.parse_partitions(*shared_file)) &&
-          compute_content_digest(shared_file->uri, get_pinned_status(*shared_file), {}) == file.version) {
+          compute_content_digest(shared_file->uri, get_pinned_status(*shared_file), storage) == file.version) {
         throw_duplicate(*shared_file, file);
       }
     }
@@ -132,10 +133,12 @@ void remove_unique_candidates(std::vector<Candidate>& candidates) {
 
 }  // namespace
 
-void check_no_duplicates(const std::vector<InputFile>& files, uint32_t reader_version, TaskRunner& task_runner) {
+void check_no_duplicates(const InputStorage& storage, const std::vector<InputFile>& files, uint32_t reader_version,
+                         TaskRunner& task_runner) {
   if (!reader_rules::kDuplicateFiles.applies_to(reader_version)) return;
   const PartitionParser parser(files, reader_version);
-  if (reader_rules::kDuplicateSpellings.applies_to(reader_version)) check_no_shared_copies(files, parser, task_runner);
+  if (reader_rules::kDuplicateSpellings.applies_to(reader_version))
+    check_no_shared_copies(storage, files, parser, task_runner);
   std::vector<Candidate> candidates;
   for (const InputFile& file : files) {
     if (has_shared_rows(file)) candidates.push_back({&file, create_key(file, parser.parse_partitions(file))});
@@ -143,7 +146,7 @@ void check_no_duplicates(const std::vector<InputFile>& files, uint32_t reader_ve
   remove_unique_candidates(candidates);
   IoTaskRunner().run_parallel(candidates.size(), [&](size_t index) {
     auto& [file, key] = candidates[index];
-    key += fmt::format("/{}", compute_sample_checksum(file->uri, get_pinned_status(*file), {}));
+    key += fmt::format("/{}", compute_sample_checksum(file->uri, get_pinned_status(*file), storage));
   });
   remove_unique_candidates(candidates);
   // Small batches end the hashing at the first duplicate.
@@ -153,7 +156,7 @@ void check_no_duplicates(const std::vector<InputFile>& files, uint32_t reader_ve
     remaining = remaining.subspan(batch.size());
     task_runner.run_parallel(batch.size(), [&](size_t index) {
       auto& [file, key] = batch[index];
-      key += compute_content_digest(file->uri, get_pinned_status(*file), {});
+      key += compute_content_digest(file->uri, get_pinned_status(*file), storage);
     });
     for (const auto& [file, key] : batch) {
       if (const auto [entry, is_new] = files_by_key.emplace(key, file); !is_new) throw_duplicate(*entry->second, *file);
@@ -161,14 +164,15 @@ void check_no_duplicates(const std::vector<InputFile>& files, uint32_t reader_ve
   }
 }
 
-std::vector<size_t> select_files_to_hash(const std::vector<InputFile>& files, uint32_t reader_version) {
+std::vector<size_t> select_files_to_hash(const InputStorage& storage, const std::vector<InputFile>& files,
+                                         uint32_t reader_version) {
   std::map<std::pair<uint64_t, uint64_t>, size_t> counts;
   const auto get_count = [&](const InputFile& file) -> size_t& {
     return counts[{file.size_bytes, file.partial_checksum}];
   };
   for (const InputFile& file : files) get_count(file) += is_local_uri(file.uri) ? 1 : 0;
   if (reader_rules::kDuplicateSpellings.applies_to(reader_version)) {
-    for (const auto& [sample, file] : sample_shared_files(files)) ++counts[sample];
+    for (const auto& [sample, file] : sample_shared_files(storage, files)) ++counts[sample];
   }
   std::vector<size_t> indices;
   for (size_t index = 0; index < files.size(); ++index) {

@@ -42,23 +42,25 @@ InputFile inspect_synthetic(const std::string& uri) {
 }
 
 // Returns whether a new response has the first `size_bytes` that `reader` has cached of its S3 object.
-bool matches_refetched_prefix(const FileReader& reader, uint64_t size_bytes) {
+bool matches_refetched_prefix(const InputStorage& storage, const FileReader& reader, uint64_t size_bytes) {
   Bytes prefix(std::min(size_bytes, reader.get_size()), '\0');
   const std::string etag = is_provisional_version(reader.get_version()) ? "" : reader.get_version();
-  return get_s3_client().read_range(parse_s3_uri(reader.get_uri()), etag, 0, prefix) &&
+  return storage.get_s3_client().read_range(parse_s3_uri(reader.get_uri()), etag, 0, prefix) &&
          prefix == reader.read_bytes(0, prefix.size());
 }
 
 // Without TLS, a corrupt header can pass for a title, or for one with an unnamed field. A job's restart keeps the
 // pinned layout, so a second response must confirm it.
-void confirm_csv_header(const CsvContent& content, const CsvOptions& options, const CsvLayout& layout) {
+void confirm_csv_header(const InputStorage& storage, const CsvContent& content, const CsvOptions& options,
+                        const CsvLayout& layout) {
   const FileReader& reader = content.reader;
   const bool is_plain = layout.header_offset == 0 && layout.dialect.unnamed_field == UnnamedField::kNone;
   if (is_plain || !reader.is_remote() || !get_configured_endpoint().starts_with("http://")) return;
   // A character has up to 4 encoded bytes, and depends on its whole compressed block.
   constexpr uint64_t kCompressedBlockBytes = 128 << 10;
   const uint64_t header_end = layout.header_offset + layout.header_size;
-  if (matches_refetched_prefix(reader, content.decoded ? 4 * header_end + kCompressedBlockBytes : header_end)) {
+  if (matches_refetched_prefix(storage, reader,
+                               content.decoded ? 4 * header_end + kCompressedBlockBytes : header_end)) {
     // The cache may not have kept the first response.
     const CsvLayout repeated = detect_csv_header(remove_footer(content, options.footer_line_count), options).layout;
     if (repeated.header_offset == layout.header_offset && repeated.dialect == layout.dialect) return;
@@ -99,8 +101,8 @@ bool lacks_partition_columns(const InputFile& file, uint32_t reader_version,
   });
 }
 
-InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_options, TaskRunner& task_runner,
-                          bool accepts_csv) {
+InputFile inspect_content(const InputStorage& storage, const FileReader& reader, const CsvOptions& csv_options,
+                          TaskRunner& task_runner, bool accepts_csv) {
   InputFile file{.uri = reader.get_uri(), .version = reader.get_version(), .size_bytes = reader.get_size()};
   if (!is_csv_file(reader)) {
     const ParquetFooter footer = read_footer_of_data_file(reader, csv_options.reader_version);
@@ -121,7 +123,7 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
   if (is_blank_content(content)) return file;
   const CsvOptions options = apply_pinned_csv_layout(content, csv_options);
   file.csv = index_csv(content, options, task_runner);
-  confirm_csv_header(content, options, *file.csv);
+  confirm_csv_header(storage, content, options, *file.csv);
   for (const CsvBlock& block : file.csv->blocks) file.row_count += block.row_count;
   if (file.row_count == 0) file.column_names = read_csv_names(content, *file.csv);
   file.lacks_partition_columns =
@@ -130,8 +132,7 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
 }
 
 InputFile inspect_version(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
-                          const std::filesystem::path& data_directory, TaskRunner& task_runner,
-                          bool accepts_csv = true) {
+                          const InputStorage& storage, TaskRunner& task_runner, bool accepts_csv = true) {
   const auto scope = continue_reading_scope(ReadingScope::get_current(), uri, status.version);
   static FileMemo<InputFile> memo;
   std::string options_key = fmt::format(
@@ -142,14 +143,14 @@ InputFile inspect_version(const std::string& uri, const FileStatus& status, cons
     options_key = compute_sha256(fmt::format("{};{},{},{}{}{}", options_key, layout.header_offset, layout.header_size,
                                              layout.footer_offset, layout.delimiter, layout.uri));
   }
-  return memo.find_or_compute(uri, status, data_directory, options_key, [&](const FileReader& reader) {
-    return inspect_content(reader, csv_options, task_runner, accepts_csv);
+  return memo.find_or_compute(uri, status, storage, options_key, [&](const FileReader& reader) {
+    return inspect_content(storage, reader, csv_options, task_runner, accepts_csv);
   });
 }
 
-bool try_sync_input_file(const std::string& uri, const std::filesystem::path& data_directory) {
+bool try_sync_input_file(const std::string& uri, const InputStorage& storage) {
   const FileOperationScope scope(uri);
-  return try_sync_file(resolve_file_path(uri, data_directory));
+  return try_sync_file(resolve_file_path(uri, storage.data_directory));
 }
 
 std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, const CsvOptions& csv_options,
@@ -176,74 +177,75 @@ LocalPin get_default_pin(const JobInput& input) {
   return reader_rules::kLocalCopyPins.applies_to(input.reader_version) ? LocalPin::kCopy : LocalPin::kContent;
 }
 
-InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
-                       const std::filesystem::path& data_directory, TaskRunner& task_runner, LocalPin pin) {
+InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options, const InputStorage& storage,
+                       TaskRunner& task_runner, LocalPin pin) {
   if (uri.starts_with(kSyntheticScheme)) return inspect_synthetic(uri);
   try {
-    const FileStatus status = fetch_file_status(uri, data_directory);
-    InputFile file = inspect_version(uri, status, csv_options, data_directory, task_runner);
+    const FileStatus status = fetch_file_status(uri, storage);
+    InputFile file = inspect_version(uri, status, csv_options, storage, task_runner);
     if (!is_local_uri(uri)) return file;
-    const bool pins_copy = pin == LocalPin::kCopy && try_sync_input_file(uri, data_directory);
-    file.version = (pins_copy ? compute_copy_version : compute_content_digest)(uri, status, data_directory);
+    const bool pins_copy = pin == LocalPin::kCopy && try_sync_input_file(uri, storage);
+    file.version = (pins_copy ? compute_copy_version : compute_content_digest)(uri, status, storage);
     // Release 0.4.1 may store the version in its own inventory, and could not match the suffix.
     if (pins_copy && reader_rules::kHolderSuffix.applies_to(csv_options.reader_version))
-      file.version += format_holder_suffix(data_directory);
-    file.partial_checksum = compute_sample_checksum(uri, status, data_directory);
+      file.version += format_holder_suffix(storage);
+    file.partial_checksum = compute_sample_checksum(uri, status, storage);
     return file;
   } catch (const Error&) {
-    check_read_permission(uri, data_directory);
+    check_read_permission(uri, storage);
     throw;
   }
 }
 
-std::optional<InputFile> try_inspect_parquet_object(const std::string& uri, const CsvOptions& csv_options) {
+std::optional<InputFile> try_inspect_parquet_object(const InputStorage& storage, const std::string& uri,
+                                                    const CsvOptions& csv_options) {
   IoTaskRunner task_runner(1);
   try {
-    return inspect_version(uri, fetch_file_status(uri, {}), csv_options, {}, task_runner, /*accepts_csv=*/false);
+    return inspect_version(uri, fetch_file_status(uri, storage), csv_options, storage, task_runner,
+                           /*accepts_csv=*/false);
   } catch (const UnexpectedCsvError&) {
     return std::nullopt;
   }
 }
 
-InputFile inspect_listed_file(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
-                              TaskRunner& task_runner) {
+InputFile inspect_listed_file(const InputStorage& storage, const std::string& uri, const FileStatus& status,
+                              const CsvOptions& csv_options, TaskRunner& task_runner) {
   if (!is_uri(uri)) {
     check_read_permission(uri, {});
-    const FileStatus current_status = fetch_file_status(uri, {});
+    const FileStatus current_status = fetch_file_status(uri, storage);
     check_same_version(uri, current_status.version, status.version);
-    return inspect_version(uri, current_status, csv_options, {}, task_runner);
+    return inspect_version(uri, current_status, csv_options, storage, task_runner);
   }
   // Reading a footer proves the listed ETag and size. CSV would also be valid with a wrong size.
-  if (!uri.ends_with(".parquet") || status.version.empty()) return inspect_file(uri, csv_options, {}, task_runner);
+  if (!uri.ends_with(".parquet") || status.version.empty()) return inspect_file(uri, csv_options, storage, task_runner);
   try {
-    return inspect_version(uri, status, csv_options, {}, task_runner);
+    return inspect_version(uri, status, csv_options, storage, task_runner);
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;
-    return inspect_file(uri, csv_options, {}, task_runner);
+    return inspect_file(uri, csv_options, storage, task_runner);
   }
 }
 
 std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const CsvOptions& csv_options,
-                                     const std::filesystem::path& data_directory, TaskRunner& task_runner,
-                                     LocalPin pin) {
+                                     const InputStorage& storage, TaskRunner& task_runner, LocalPin pin) {
   std::vector<InputFile> files(uris.size());
   task_runner.run_parallel(uris.size(), [&](size_t index) {
-    files[index] = inspect_file(uris[index], csv_options, data_directory, task_runner, pin);
+    files[index] = inspect_file(uris[index], csv_options, storage, task_runner, pin);
   });
   return files;
 }
 
-Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner) {
+Inventory build_inventory(const JobInput& input, const InputStorage& storage, TaskRunner& task_runner) {
   FileListMemory memory;
-  if (std::optional<Inventory> inventory = find_table_inventory(input, memory)) return std::move(*inventory);
+  if (std::optional<Inventory> inventory = find_table_inventory(storage, input, memory)) return std::move(*inventory);
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& /*statuses*/) {
-    return inspect_files(uris, input.csv, data_directory, task_runner, get_default_pin(input));
+    return inspect_files(uris, input.csv, storage, task_runner, get_default_pin(input));
   };
-  std::vector<InputFile> files = pin_input_snapshot(input.paths, data_directory, input.reader_version, pin_files);
-  for (const size_t index : select_files_to_hash(files, input.reader_version))
-    files[index] = inspect_file(files[index].uri, input.csv, data_directory, task_runner, LocalPin::kContent);
-  check_no_duplicates(files, input.reader_version, task_runner);
-  check_table_file_list(files, input, memory);
+  std::vector<InputFile> files = pin_input_snapshot(input.paths, storage, input.reader_version, pin_files);
+  for (const size_t index : select_files_to_hash(storage, files, input.reader_version))
+    files[index] = inspect_file(files[index].uri, input.csv, storage, task_runner, LocalPin::kContent);
+  check_no_duplicates(storage, files, input.reader_version, task_runner);
+  check_table_file_list(storage, files, input, memory);
   return assemble_inventory(std::move(files), input);
 }
 

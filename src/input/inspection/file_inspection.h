@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -9,6 +8,7 @@
 #include "input/inventory/input_file.h"
 #include "input/inventory/inventory.h"
 #include "input/io/file_reader.h"
+#include "input/io/input_storage.h"
 #include "model/job.h"
 
 namespace exactsplit {
@@ -26,26 +26,25 @@ enum class LocalPin : uint8_t {
 LocalPin get_default_pin(const JobInput& input);
 
 // As inspect_file for an S3 object, but returns nothing instead of indexing CSV, and so needs no memory for a block.
-std::optional<InputFile> try_inspect_parquet_object(const std::string& uri, const CsvOptions& csv_options);
+std::optional<InputFile> try_inspect_parquet_object(const InputStorage& storage, const std::string& uri,
+                                                    const CsvOptions& csv_options);
 
 // Reads a Parquet footer or indexes a whole CSV file. The process remembers the result by version, so that a repeated
 // call costs one stat or HEAD request.
-InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
-                       const std::filesystem::path& data_directory, TaskRunner& task_runner,
-                       LocalPin pin = LocalPin::kContent);
+InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options, const InputStorage& storage,
+                       TaskRunner& task_runner, LocalPin pin = LocalPin::kContent);
 
 // The same for a file with a listed `status`. A plain path must still have it: see check_same_version. A Parquet object
 // needs no HEAD request.
-InputFile inspect_listed_file(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
-                              TaskRunner& task_runner);
+InputFile inspect_listed_file(const InputStorage& storage, const std::string& uri, const FileStatus& status,
+                              const CsvOptions& csv_options, TaskRunner& task_runner);
 
 // Calls inspect_file for each of `uris` in parallel, and returns the results in the same order.
 std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const CsvOptions& csv_options,
-                                     const std::filesystem::path& data_directory, TaskRunner& task_runner,
-                                     LocalPin pin);
+                                     const InputStorage& storage, TaskRunner& task_runner, LocalPin pin);
 
 // Lists, inspects and assembles input.paths in this process alone.
-Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner);
+Inventory build_inventory(const JobInput& input, const InputStorage& storage, TaskRunner& task_runner);
 
 // Returns the file's columns in order, then its partition columns. `reader` is null for a synthetic:// URI.
 std::vector<ColumnDescription> describe_columns(const std::string& uri, const CsvOptions& csv_options,

@@ -30,23 +30,24 @@ IoTaskRunner create_task_runner(const std::string& uri) {
   return uri.starts_with(kS3Scheme) ? IoTaskRunner(kRequestCount, 0, /*is_remote=*/true) : IoTaskRunner();
 }
 
-TableSnapshot resolve_snapshot(const std::string& uri, TableFormat format, const SnapshotSelector& selector,
-                               FileListMemory& memory) {
-  return format == TableFormat::kDelta ? resolve_delta_snapshot(uri, selector, memory)
-                                       : resolve_iceberg_snapshot(uri, selector, memory);
+TableSnapshot resolve_snapshot(const InputStorage& storage, const std::string& uri, TableFormat format,
+                               const SnapshotSelector& selector, FileListMemory& memory) {
+  return format == TableFormat::kDelta ? resolve_delta_snapshot(storage, uri, selector, memory)
+                                       : resolve_iceberg_snapshot(storage, uri, selector, memory);
 }
 
-ParquetFooter read_footer(const std::string& uri, const FileStatus& status) {
-  const std::unique_ptr<FileReader> reader = open_file(uri, status, {});
+ParquetFooter read_footer(const InputStorage& storage, const std::string& uri, const FileStatus& status) {
+  const std::unique_ptr<FileReader> reader = open_file(uri, status, storage);
   ParquetFooter footer;
   reader->run_with_version_check([&] { footer = read_parquet_footer(*reader); });
   return footer;
 }
 
-InputFile pin_data_file(const std::string& table_uri, const TableDescription& table, TableDataFile source) {
+InputFile pin_data_file(const InputStorage& storage, const std::string& table_uri, const TableDescription& table,
+                        TableDataFile source) {
   if (!is_valid_utf8(source.uri))
     throw_invalid_table(table_uri, fmt::format("the name of its file {} is not valid UTF-8", quote_text(source.uri)));
-  const std::optional<FileStatus> status = find_table_file_status(source.uri);
+  const std::optional<FileStatus> status = find_table_file_status(storage, source.uri);
   if (!status)
     throw_expired_snapshot(table_uri, table.snapshot, fmt::format("its file {} is absent", quote_text(source.uri)));
   if (is_provisional_version(status->version))
@@ -55,7 +56,7 @@ InputFile pin_data_file(const std::string& table_uri, const TableDescription& ta
   const uint64_t deleted_count = source.deleted_rows.get_row_count();
   const uint64_t stored_count = source.stored_row_count > deleted_count
                                     ? *source.stored_row_count
-                                    : read_footer(source.uri, *status).first_rows.back();
+                                    : read_footer(storage, source.uri, *status).first_rows.back();
   if (source.deleted_rows.get_end_index() > stored_count) {
     throw_invalid_table(table_uri,
                         fmt::format("it deletes row_index={} of the file {}, which has row_count={}",
@@ -86,8 +87,9 @@ std::string identify_file(const std::string& uri) {
 }
 
 // Returns why reading the file by its own column names differs from reading it as a file of `table`.
-std::optional<std::string> find_mapping_difference(const TableDescription& table, const InputFile& file) {
-  const ParquetFooter footer = read_footer(file.uri, {file.version, file.size_bytes});
+std::optional<std::string> find_mapping_difference(const InputStorage& storage, const TableDescription& table,
+                                                   const InputFile& file) {
+  const ParquetFooter footer = read_footer(storage, file.uri, {file.version, file.size_bytes});
   const std::vector<std::string>& names = footer.schema->names.get_names();
   std::vector<bool> is_mapped(names.size());
   for (const TableColumn& column : table.columns) {
@@ -108,14 +110,15 @@ std::optional<std::string> find_mapping_difference(const TableDescription& table
 }
 
 // A directory above the input may only resemble a table.
-bool has_commits(const std::string& root, TableFormat format) {
-  if (format == TableFormat::kDelta) return !list_table_directory(get_log_uri(root)).empty();
-  return std::ranges::any_of(list_table_directory(resolve_table_uri(root, DirectoryMarkers::kIcebergDirectory)),
-                             is_iceberg_metadata_name, &DirectoryEntry::name);
+bool has_commits(const InputStorage& storage, const std::string& root, TableFormat format) {
+  if (format == TableFormat::kDelta) return !list_table_directory(storage, get_log_uri(root)).empty();
+  return std::ranges::any_of(
+      list_table_directory(storage, resolve_table_uri(root, DirectoryMarkers::kIcebergDirectory)),
+      is_iceberg_metadata_name, &DirectoryEntry::name);
 }
 
 // A removed file and its replacement have the same rows. Files of which the table knows none only share its directory.
-void check_coexistence(const std::string& root, const TableSnapshot& snapshot,
+void check_coexistence(const InputStorage& storage, const std::string& root, const TableSnapshot& snapshot,
                        const std::vector<const InputFile*>& files, FileListMemory& memory) {
   std::unordered_map<std::string, size_t> indices;
   for (const InputFile* file : files) indices.emplace(identify_file(file->uri), indices.size());
@@ -129,10 +132,11 @@ void check_coexistence(const std::string& root, const TableSnapshot& snapshot,
     if (const std::optional<size_t> index = find_index(file.uri)) live_indices.insert(*index);
   }
   if (listed.count == 1 || live_indices.size() == listed.count) return;
-  const size_t count = snapshot.description.format == TableFormat::kDelta
-                           ? count_coexisting_delta_files(root, snapshot.description.snapshot.version.value_or(0),
-                                                          std::move(live_indices), listed, memory)
-                           : count_coexisting_iceberg_files(root, listed, memory);
+  const size_t count =
+      snapshot.description.format == TableFormat::kDelta
+          ? count_coexisting_delta_files(storage, root, snapshot.description.snapshot.version.value_or(0),
+                                         std::move(live_indices), listed, memory)
+          : count_coexisting_iceberg_files(storage, root, listed, memory);
   if (count == 0 || count >= listed.count) return;
   throw_refused(
       "cannot read {} files of the table {} by themselves: no retained snapshot has more than {} of them, so they may "
@@ -147,9 +151,9 @@ uint64_t estimate_snapshot_memory(const TableSnapshot& snapshot) {
   return size_bytes;
 }
 
-void check_listed_files(const std::string& root, TableFormat format, const std::vector<const InputFile*>& files,
-                        FileListMemory& memory) {
-  const TableSnapshot snapshot = resolve_snapshot(root, format, {}, memory);
+void check_listed_files(const InputStorage& storage, const std::string& root, TableFormat format,
+                        const std::vector<const InputFile*>& files, FileListMemory& memory) {
+  const TableSnapshot snapshot = resolve_snapshot(storage, root, format, {}, memory);
   std::unordered_map<std::string, const TableDataFile*> files_by_identity;
   for (const TableDataFile& file : snapshot.files) files_by_identity[identify_file(file.uri)] = &file;
   const bool has_mapping = std::ranges::any_of(snapshot.description.columns, [](const TableColumn& column) {
@@ -164,7 +168,7 @@ void check_listed_files(const std::string& root, TableFormat format, const std::
     } else if (entry != files_by_identity.end() && !entry->second->deleted_rows.empty()) {
       difference = fmt::format("has deleted {} of its rows", entry->second->deleted_rows.get_row_count());
     } else if (has_mapping) {
-      difference = find_mapping_difference(snapshot.description, file);
+      difference = find_mapping_difference(storage, snapshot.description, file);
     }
     if (!difference) return;
     throw_refused(
@@ -173,13 +177,13 @@ void check_listed_files(const std::string& root, TableFormat format, const std::
         quote_text(file.uri), *difference, quote_text(root));
   });
   FileListMemory history_memory(memory, estimate_snapshot_memory(snapshot));
-  check_coexistence(root, snapshot, files, history_memory);
+  check_coexistence(storage, root, snapshot, files, history_memory);
 }
 
 // An access policy need not cover the directories above the input.
-std::optional<TableFormat> find_visible_table_format(const std::string& directory) {
+std::optional<TableFormat> find_visible_table_format(const InputStorage& storage, const std::string& directory) {
   try {
-    return find_table_format(directory);
+    return find_table_format(storage, directory);
   } catch (const Error& error) {
     if (error.get_cause() != ErrorCause::kAccessDenied) throw;
     return std::nullopt;
@@ -188,13 +192,14 @@ std::optional<TableFormat> find_visible_table_format(const std::string& director
 
 }  // namespace
 
-std::optional<Inventory> find_table_inventory(const JobInput& input, FileListMemory& memory) {
+std::optional<Inventory> find_table_inventory(const InputStorage& storage, const JobInput& input,
+                                              FileListMemory& memory) {
   std::vector<std::optional<TableFormat>> formats(input.paths.size());
   if (reader_rules::kTables.applies_to(input.reader_version)) {
     create_task_runner(input.paths.front()).run_parallel(formats.size(), [&](size_t index) {
       // A long list names files, each of which would cost two requests.
       if (formats.size() == 1 || !input.paths[index].ends_with(".parquet"))
-        formats[index] = find_visible_table_format(input.paths[index]);
+        formats[index] = find_visible_table_format(storage, input.paths[index]);
     });
   }
   const auto format = std::ranges::find_if(formats, [](const auto& entry) { return entry.has_value(); });
@@ -211,16 +216,16 @@ std::optional<Inventory> find_table_inventory(const JobInput& input, FileListMem
   }
   std::string uri = path.starts_with('/') ? std::filesystem::weakly_canonical(path).native() : path;
   // Later commits may delete a metadata file, and an id names the same snapshot in all that retain it.
-  if (input.snapshot.id && is_iceberg_metadata_file(uri) && !find_table_file_status(uri))
+  if (input.snapshot.id && is_iceberg_metadata_file(uri) && !find_table_file_status(storage, uri))
     uri = get_table_directory(uri);
-  TableSnapshot snapshot = resolve_snapshot(uri, **format, input.snapshot, memory);
+  TableSnapshot snapshot = resolve_snapshot(storage, uri, **format, input.snapshot, memory);
   uint64_t size_bytes = 0;
   for (const TableDataFile& file : snapshot.files)
     size_bytes += estimate_table_file_memory(file.uri, file.deleted_rows);
   memory.reserve_bytes(size_bytes);
   std::vector<InputFile> files(snapshot.files.size());
   create_task_runner(uri).run_parallel(files.size(), [&](size_t index) {
-    files[index] = pin_data_file(path, snapshot.description, std::move(snapshot.files[index]));
+    files[index] = pin_data_file(storage, path, snapshot.description, std::move(snapshot.files[index]));
   });
   std::erase_if(files, [](const InputFile& file) { return file.row_count == 0; });
   if (files.empty()) throw_invalid_table(path, describe_snapshot(snapshot.description.snapshot) + " has no rows");
@@ -228,7 +233,8 @@ std::optional<Inventory> find_table_inventory(const JobInput& input, FileListMem
   return assemble_inventory(std::move(files), input, std::move(column_order), std::move(snapshot.description));
 }
 
-void check_table_file_list(std::span<const InputFile> files, const JobInput& input, FileListMemory& memory) {
+void check_table_file_list(const InputStorage& storage, std::span<const InputFile> files, const JobInput& input,
+                           FileListMemory& memory) {
   if (!reader_rules::kTables.applies_to(input.reader_version) || input.is_replay) return;
   // The listing of a directory or a pattern refuses one inside a table.
   std::unordered_set<std::string> paths;
@@ -249,12 +255,12 @@ void check_table_file_list(std::span<const InputFile> files, const JobInput& inp
   ancestors.reserve(files_by_ancestor.size());
   for (const auto& [directory, ignored] : files_by_ancestor) ancestors.emplace_back(directory, std::nullopt);
   create_task_runner(ancestors.back().first).run_parallel(ancestors.size(), [&](size_t index) {
-    ancestors[index].second = find_visible_table_format(ancestors[index].first + '/');
+    ancestors[index].second = find_visible_table_format(storage, ancestors[index].first + '/');
   });
   FileListMemory table_memory(memory, estimate_file_list_memory(files));
   for (const auto& [directory, format] : ancestors) {
-    if (format && has_commits(directory, *format))
-      check_listed_files(directory, *format, files_by_ancestor.at(directory), table_memory);
+    if (format && has_commits(storage, directory, *format))
+      check_listed_files(storage, directory, *format, files_by_ancestor.at(directory), table_memory);
   }
 }
 

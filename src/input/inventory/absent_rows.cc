@@ -9,7 +9,7 @@
 
 namespace exactsplit {
 
-RangeSet find_absent_rows(const Inventory& inventory, const RangeSet& rows) {
+RangeSet find_absent_rows(const InputStorage& storage, const Inventory& inventory, const RangeSet& rows) {
   if (rows.empty()) return {};
   std::vector<std::pair<const InputFile*, Range>> checked_files;
   uint64_t end_row = 0;
@@ -24,7 +24,7 @@ RangeSet find_absent_rows(const Inventory& inventory, const RangeSet& rows) {
   IoTaskRunner().run_parallel(checked_files.size(), [&](size_t index) {
     const auto [file, file_rows] = checked_files[index];
     try {
-      check_same_version(file->uri, fetch_file_status(file->uri, {}).version, file->version);
+      check_same_version(file->uri, fetch_file_status(file->uri, storage).version, file->version);
     } catch (const Error& error) {
       const std::scoped_lock lock(mutex);
       if (error.get_kind() == ErrorKind::kUnavailable) absent_rows.insert(file_rows);

@@ -72,25 +72,23 @@ std::string load_or_hash_content(const FileReader& reader, const std::filesystem
   return digest;
 }
 
-std::string load_content_digest(const std::string& uri, const FileStatus& status,
-                                const std::filesystem::path& data_directory,
+std::string load_content_digest(const std::string& uri, const FileStatus& status, const InputStorage& storage,
                                 const std::shared_ptr<ReadCounters>& counters) {
   static FileMemo<std::string> memo;
   return memo.find_or_compute(
-      uri, status, data_directory, "",
+      uri, status, storage, "",
       [&](const FileReader& reader) {
         return reader.is_remote() ? hash_content(reader)
-                                  : load_or_hash_content(reader, resolve_file_path(uri, data_directory));
+                                  : load_or_hash_content(reader, resolve_file_path(uri, storage.data_directory));
       },
       counters);
 }
 
-uint64_t load_sample_checksum(const std::string& uri, const FileStatus& status,
-                              const std::filesystem::path& data_directory,
+uint64_t load_sample_checksum(const std::string& uri, const FileStatus& status, const InputStorage& storage,
                               const std::shared_ptr<ReadCounters>& counters) {
   static FileMemo<uint64_t> memo;
   return memo.find_or_compute(
-      uri, status, data_directory, "",
+      uri, status, storage, "",
       [](const FileReader& reader) {
         const uint64_t size = std::min(reader.get_size(), uint64_t{64} << 10);
         const uint64_t last_offset = reader.get_size() - size;
@@ -100,10 +98,9 @@ uint64_t load_sample_checksum(const std::string& uri, const FileStatus& status,
       counters);
 }
 
-std::string load_copy_version(const std::string& uri, const FileStatus& status,
-                              const std::filesystem::path& data_directory,
+std::string load_copy_version(const std::string& uri, const FileStatus& status, const InputStorage& storage,
                               const std::shared_ptr<ReadCounters>& counters) {
-  return fmt::format("{},sample={:016x}", status.version, load_sample_checksum(uri, status, data_directory, counters));
+  return fmt::format("{},sample={:016x}", status.version, load_sample_checksum(uri, status, storage, counters));
 }
 
 RecordedDigestFinder& get_recorded_digest_finder() {
@@ -151,61 +148,58 @@ std::string hash_content(const FileReader& reader) {
   return digest;
 }
 
-std::string compute_content_digest(const std::string& uri, const FileStatus& status,
-                                   const std::filesystem::path& data_directory) {
-  return load_content_digest(uri, status, data_directory, nullptr);
+std::string compute_content_digest(const std::string& uri, const FileStatus& status, const InputStorage& storage) {
+  return load_content_digest(uri, status, storage, nullptr);
 }
 
-uint64_t compute_sample_checksum(const std::string& uri, const FileStatus& status,
-                                 const std::filesystem::path& data_directory) {
-  return load_sample_checksum(uri, status, data_directory, nullptr);
+uint64_t compute_sample_checksum(const std::string& uri, const FileStatus& status, const InputStorage& storage) {
+  return load_sample_checksum(uri, status, storage, nullptr);
 }
 
-std::string compute_copy_version(const std::string& uri, const FileStatus& status,
-                                 const std::filesystem::path& data_directory) {
-  return load_copy_version(uri, status, data_directory, nullptr);
+std::string compute_copy_version(const std::string& uri, const FileStatus& status, const InputStorage& storage) {
+  return load_copy_version(uri, status, storage, nullptr);
 }
 
 std::string compute_comparable_version(const std::string& pinned_version, const std::string& uri,
-                                       const FileStatus& status, const std::filesystem::path& data_directory,
+                                       const FileStatus& status, const InputStorage& storage,
                                        const std::shared_ptr<ReadCounters>& counters) {
   const auto load_version = is_content_digest(pinned_version) ? load_content_digest : load_copy_version;
-  return load_version(uri, status, data_directory, counters);
+  return load_version(uri, status, storage, counters);
 }
 
 bool has_pinned_content(const std::string& pinned_version, const std::string& uri, const FileStatus& status,
-                        const std::filesystem::path& data_directory, const std::shared_ptr<ReadCounters>& counters) {
-  const std::string version = compute_comparable_version(pinned_version, uri, status, data_directory, counters);
+                        const InputStorage& storage, const std::shared_ptr<ReadCounters>& counters) {
+  const std::string version = compute_comparable_version(pinned_version, uri, status, storage, counters);
   const std::string expected_version = remove_holder_suffix(pinned_version);
   if (is_same_version(version, expected_version)) return true;
   if (is_content_digest(version) || !expected_version.ends_with(version.substr(version.rfind(',')))) return false;
   // The samples are equal.
   const std::optional<std::string> digest = find_recorded_digest(uri, pinned_version);
-  return digest && digest == load_content_digest(uri, status, data_directory, counters);
+  return digest && digest == load_content_digest(uri, status, storage, counters);
 }
 
-std::string format_holder_suffix(const std::filesystem::path& data_directory) {
+std::string format_holder_suffix(const InputStorage& storage) {
   static const std::string machine_name = read_machine_name();
   return fmt::format(
       "{}{:016x}", kHolderPrefix,
-      compute_checksum(std::filesystem::absolute(data_directory).native(), compute_checksum(machine_name)));
+      compute_checksum(std::filesystem::absolute(storage.data_directory).native(), compute_checksum(machine_name)));
 }
 
 bool is_changed_copy(const std::string& pinned_version, const std::string& uri, const FileStatus& status,
-                     const std::filesystem::path& data_directory) {
+                     const InputStorage& storage) {
   if (is_content_digest(pinned_version) ||
       is_same_version(status.version, pinned_version.substr(0, pinned_version.find(",sample="))))
     return false;
   if (has_holder_suffix(pinned_version)) {
     constexpr std::chrono::seconds kRestoreTimeout{10};
-    if (!pinned_version.ends_with(format_holder_suffix(data_directory))) return false;
+    if (!pinned_version.ends_with(format_holder_suffix(storage))) return false;
     if (!find_recorded_digest(uri, pinned_version)) return true;
     return std::chrono::abs(std::chrono::system_clock::now() - status.change_time) > kRestoreTimeout &&
-           !has_pinned_content(pinned_version, uri, status, data_directory);
+           !has_pinned_content(pinned_version, uri, status, storage);
   }
   // Releases up to 0.4.1 named no holder.
   return find_inode(status.version) != "inode=0" && find_inode(status.version) == find_inode(pinned_version) &&
-         is_created_before_version(resolve_file_path(uri, data_directory), pinned_version);
+         is_created_before_version(resolve_file_path(uri, storage.data_directory), pinned_version);
 }
 
 bool try_sync_file(const std::filesystem::path& path) {

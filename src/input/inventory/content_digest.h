@@ -7,6 +7,7 @@
 #include <string>
 
 #include "input/io/file_reader.h"
+#include "input/io/input_storage.h"
 
 struct evp_md_ctx_st;
 
@@ -38,32 +39,28 @@ std::string hash_content(const FileReader& reader);
 
 // Returns hash_content for the version of a file that `status` describes. Each version is hashed once.
 // Thread-safe. Throws as FileReader does.
-std::string compute_content_digest(const std::string& uri, const FileStatus& status,
-                                   const std::filesystem::path& data_directory);
+std::string compute_content_digest(const std::string& uri, const FileStatus& status, const InputStorage& storage);
 
 // The same for the checksum of 64 KiB each from the middle and the end of the file, which tells most files apart.
-uint64_t compute_sample_checksum(const std::string& uri, const FileStatus& status,
-                                 const std::filesystem::path& data_directory);
+uint64_t compute_sample_checksum(const std::string& uri, const FileStatus& status, const InputStorage& storage);
 
 // The same for a version that identifies one copy of a local:// file: its status and its sample checksum. Cloned
 // machines can give different files the same status.
-std::string compute_copy_version(const std::string& uri, const FileStatus& status,
-                                 const std::filesystem::path& data_directory);
+std::string compute_copy_version(const std::string& uri, const FileStatus& status, const InputStorage& storage);
 
 // Returns compute_content_digest or compute_copy_version, whichever `pinned_version` is a result of. Adds its reads to
 // `counters`.
 std::string compute_comparable_version(const std::string& pinned_version, const std::string& uri,
-                                       const FileStatus& status, const std::filesystem::path& data_directory,
+                                       const FileStatus& status, const InputStorage& storage,
                                        const std::shared_ptr<ReadCounters>& counters);
 
 // Returns whether the local:// file with `status` is the pinned copy, or has the pinned or recorded digest.
 bool has_pinned_content(const std::string& pinned_version, const std::string& uri, const FileStatus& status,
-                        const std::filesystem::path& data_directory,
-                        const std::shared_ptr<ReadCounters>& counters = nullptr);
+                        const InputStorage& storage, const std::shared_ptr<ReadCounters>& counters = nullptr);
 
-// Returns a suffix for a pinned copy version that names this machine and `data_directory`. Comparisons ignore it, so a
-// disk may move to another machine.
-std::string format_holder_suffix(const std::filesystem::path& data_directory);
+// Returns a suffix for a pinned copy version that names this machine and `storage.data_directory`. Comparisons ignore
+// it, so a disk may move to another machine.
+std::string format_holder_suffix(const InputStorage& storage);
 inline bool has_holder_suffix(std::string_view version) { return version.find(kHolderPrefix) != std::string::npos; }
 inline std::string remove_holder_suffix(const std::string& version) {
   return version.substr(0, version.find(kHolderPrefix));
@@ -72,7 +69,7 @@ inline std::string remove_holder_suffix(const std::string& version) {
 // Returns whether `status` shows that the copy with `pinned_version` was here, and has been changed or replaced by
 // other content. A file with a recorded digest may be being restored, so its last change must be 10 s ago.
 bool is_changed_copy(const std::string& pinned_version, const std::string& uri, const FileStatus& status,
-                     const std::filesystem::path& data_directory);
+                     const InputStorage& storage);
 
 // Returns whether `version` is a result of compute_content_digest.
 inline bool is_content_digest(std::string_view version) { return version.starts_with(kDigestPrefix); }

@@ -45,8 +45,8 @@ void grow_descriptor_table(size_t file_count) {
 
 }  // namespace
 
-PinnedFiles::PinnedFiles(const Inventory& inventory, std::filesystem::path data_directory)
-    : inventory_(inventory), data_directory_(std::move(data_directory)), slots_(inventory.files.size()) {}
+PinnedFiles::PinnedFiles(const Inventory& inventory, InputStorage storage)
+    : inventory_(inventory), storage_(std::move(storage)), slots_(inventory.files.size()) {}
 
 PinnedFiles::~PinnedFiles() {
   for (ReaderSlot& slot : slots_) release_reader(slot.reader);
@@ -68,7 +68,7 @@ void PinnedFiles::check_version(size_t file_index) {
   if (!file.uri.starts_with(kSyntheticScheme)) std::ignore = fetch_checked_status(file);
   if (!file.uri.starts_with(kS3Scheme)) return;
   slots_[file_index].is_version_confirmed = true;
-  counters_->request_count += get_s3_client().get_requests_per_read();
+  counters_->request_count += storage_.get_s3_client().get_requests_per_read();
 }
 
 bool PinnedFiles::is_version_confirmed(size_t file_index) {
@@ -81,7 +81,7 @@ bool PinnedFiles::has_changed_copy(size_t file_index) const {
   const InputFile& file = inventory_.files[file_index];
   try {
     return is_local_uri(file.uri) &&
-           is_changed_copy(file.version, file.uri, fetch_file_status(file.uri, data_directory_), data_directory_);
+           is_changed_copy(file.version, file.uri, fetch_file_status(file.uri, storage_), storage_);
   } catch (const Error&) {
     return false;  // An absent file may return with its mount.
   }
@@ -131,21 +131,20 @@ std::shared_ptr<const FileReader> PinnedFiles::find_prefetch_reader(size_t file_
 }
 
 FileStatus PinnedFiles::fetch_checked_status(const InputFile& file) const {
-  FileStatus status = fetch_file_status(file.uri, data_directory_);
+  FileStatus status = fetch_file_status(file.uri, storage_);
   const bool may_be_copy = is_local_uri(file.uri) && status.size_bytes == file.size_bytes;
-  if (may_be_copy && has_pinned_content(file.version, file.uri, status, data_directory_, counters_)) return status;
-  check_same_version(file.uri,
-                     may_be_copy
-                         ? compute_comparable_version(file.version, file.uri, status, data_directory_, counters_)
-                         : status.version,
-                     is_local_uri(file.uri) ? remove_holder_suffix(file.version) : file.version);
+  if (may_be_copy && has_pinned_content(file.version, file.uri, status, storage_, counters_)) return status;
+  check_same_version(
+      file.uri,
+      may_be_copy ? compute_comparable_version(file.version, file.uri, status, storage_, counters_) : status.version,
+      is_local_uri(file.uri) ? remove_holder_suffix(file.version) : file.version);
   return status;
 }
 
 std::unique_ptr<FileReader> PinnedFiles::open_counted_file(const InputFile& file) const {
   const FileStatus status =
       is_local_uri(file.uri) ? fetch_checked_status(file) : FileStatus{file.version, file.size_bytes};
-  std::unique_ptr<FileReader> reader = open_file(file.uri, status, data_directory_);
+  std::unique_ptr<FileReader> reader = open_file(file.uri, status, storage_);
   reader->set_counters(counters_);
   return reader;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <filesystem>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -9,6 +8,7 @@
 #include "input/inventory/inventory.h"
 #include "input/inventory/replica_reader.h"
 #include "input/io/file_reader.h"
+#include "input/io/input_storage.h"
 
 namespace exactsplit {
 
@@ -17,7 +17,7 @@ namespace exactsplit {
 class PinnedFiles {
  public:
   // `inventory` must outlive the object.
-  PinnedFiles(const Inventory& inventory, std::filesystem::path data_directory);
+  PinnedFiles(const Inventory& inventory, InputStorage storage);
   ~PinnedFiles();
 
   [[nodiscard]] const Inventory& get_inventory() const { return inventory_; }
@@ -64,7 +64,7 @@ class PinnedFiles {
   std::shared_ptr<const FileReader> get_reader(size_t file_index);
 
   const Inventory& inventory_;
-  std::filesystem::path data_directory_;
+  InputStorage storage_;
   std::vector<ReaderSlot> slots_;
   std::once_flag first_open_;
   std::shared_ptr<ReadCounters> counters_ = std::make_shared<ReadCounters>();

@@ -12,6 +12,7 @@
 #include "common/error.h"
 #include "input/io/cache_generation.h"
 #include "input/io/file_reader.h"
+#include "input/io/input_storage.h"
 
 namespace exactsplit {
 
@@ -25,16 +26,16 @@ class FileMemo {
   // Returns the value for the version in `status`. Concurrent callers wait for one call of `compute`, whose result may
   // depend only on the file and on `options_key`. If it refuses a remote file, it is called again with refetched bytes.
   // Its reads are added to `counters`, if that is set.
-  Value find_or_compute(const std::string& uri, const FileStatus& status, const std::filesystem::path& data_directory,
+  Value find_or_compute(const std::string& uri, const FileStatus& status, const InputStorage& storage,
                         std::string_view options_key, const std::function<Value(const FileReader&)>& compute,
                         const std::shared_ptr<ReadCounters>& counters = {}) {
     const std::shared_ptr<Entry> entry =
-        get_entry(fmt::format("{}\n{}\n{}", options_key, data_directory.string(), uri));
+        get_entry(fmt::format("{}\n{}\n{}", options_key, storage.data_directory.string(), uri));
     const std::lock_guard lock(entry->mutex);
     if (entry->version != status.version || entry->generation != get_cache_generation(uri)) {
       entry->version.reset();
       wait_for_next_timestamp(status.change_time);
-      const std::unique_ptr<FileReader> reader = open_file(uri, status, data_directory);
+      const std::unique_ptr<FileReader> reader = open_file(uri, status, storage);
       reader->set_counters(counters);
       const auto compute_value = [&] {
         entry->generation = get_cache_generation(uri);

@@ -56,24 +56,24 @@ FileStatus fetch_posix_status(const std::string& uri, const std::filesystem::pat
   return {status->format_version(), status->size_bytes, status->change_time.convert_to_time_point()};
 }
 
-[[noreturn]] void throw_absent_object(const std::string& uri, const S3Location& location) {
+[[noreturn]] void throw_absent_object(const InputStorage& storage, const std::string& uri, const S3Location& location) {
   // A server that has started without its volume lacks the bucket.
   try {
-    get_s3_client().check_bucket(location);
+    storage.get_s3_client().check_bucket(location);
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;
     throw_unavailable("cannot read file {}: {}", quote_text(uri), error.what());
   }
-  if (get_s3_client().head_object(location)) throw_unreachable(uri, EAGAIN);
+  if (storage.get_s3_client().head_object(location)) throw_unreachable(uri, EAGAIN);
   throw_refused("cannot read file {}: it was deleted after it was listed", quote_text(uri));
 }
 
-FileStatus fetch_object_status(const std::string& uri) {
+FileStatus fetch_object_status(const InputStorage& storage, const std::string& uri) {
   constexpr int kMaxRequestCount = 3;
   const S3Location location = parse_s3_uri(uri);
   for (int request_count = 1;; ++request_count) {
-    const std::optional<S3ObjectInfo> object = get_s3_client().head_object(location);
-    if (!object) throw_absent_object(uri, location);
+    const std::optional<S3ObjectInfo> object = storage.get_s3_client().head_object(location);
+    if (!object) throw_absent_object(storage, uri, location);
     if (!object->etag.empty()) return {object->etag, object->size};
     if (request_count < kMaxRequestCount) continue;
     return {fmt::format("{}size={},mtime={},nonce={}", kProvisionalPrefix, object->size,
@@ -141,14 +141,14 @@ class PosixFileReader final : public FileReader {
 
 class S3ObjectReader final : public FileReader {
  public:
-  S3ObjectReader(const std::string& uri, const FileStatus& status)
-      : FileReader(uri, status), location_(parse_s3_uri(uri)) {}
+  S3ObjectReader(const std::string& uri, const FileStatus& status, InputStorage storage)
+      : FileReader(uri, status), storage_(std::move(storage)), location_(parse_s3_uri(uri)) {}
 
   [[nodiscard]] size_t get_efficient_read_size() const override { return size_t{4} << 20; }
   // Larger requests touch more memory, so they are faster only if S3 limits their rate.
   [[nodiscard]] size_t get_merged_read_size() const override {
     constexpr double kTargetBytesPerSecond = 1 << 30;
-    const double size = kTargetBytesPerSecond / get_s3_client().get_rate_limit(location_.bucket);
+    const double size = kTargetBytesPerSecond / storage_.get_s3_client().get_rate_limit(location_.bucket);
     return std::clamp(static_cast<size_t>(size), get_efficient_read_size(), size_t{64} << 20);
   }
   [[nodiscard]] bool is_remote() const override { return true; }
@@ -164,13 +164,15 @@ class S3ObjectReader final : public FileReader {
 
   void fetch_range(uint64_t offset, std::span<char> destination) const {
     const std::string etag = is_provisional_version(get_version()) ? "" : get_version();
-    if (!get_s3_client().read_range(location_, etag, offset, destination, [&] { count_request(destination.size()); })) {
-      check_same_version(get_uri(), fetch_file_status(get_uri(), {}).version, get_version());
+    if (!storage_.get_s3_client().read_range(location_, etag, offset, destination,
+                                             [&] { count_request(destination.size()); })) {
+      check_same_version(get_uri(), fetch_file_status(get_uri(), storage_).version, get_version());
       throw_unreachable(get_uri(), EAGAIN);
     }
     has_confirmed_version_ = true;
   }
 
+  InputStorage storage_;
   S3Location location_;
   mutable std::atomic<bool> has_confirmed_version_ = false;
   mutable std::atomic<bool> keeps_fetched_bytes_ = false;
@@ -253,9 +255,9 @@ void check_same_version(const std::string& uri, const std::string& version, cons
   throw Error(is_local_uri(uri) ? ErrorKind::kUnavailable : ErrorKind::kRefused, message);
 }
 
-void check_read_permission(const std::string& uri, const std::filesystem::path& data_directory) {
+void check_read_permission(const std::string& uri, const InputStorage& storage) {
   if (uri.starts_with(kS3Scheme)) return;
-  const std::filesystem::path path = resolve_file_path(uri, data_directory);
+  const std::filesystem::path path = resolve_file_path(uri, storage.data_directory);
   const FileOperationScope scope(uri);
   if (::access(path.c_str(), R_OK) != 0 && errno == EACCES) {
     throw Error(ErrorKind::kRefused, fmt::format("cannot read file {}: Permission denied", quote_text(uri)),
@@ -263,17 +265,16 @@ void check_read_permission(const std::string& uri, const std::filesystem::path& 
   }
 }
 
-FileStatus fetch_file_status(const std::string& uri, const std::filesystem::path& data_directory) {
-  if (uri.starts_with(kS3Scheme)) return fetch_object_status(uri);
+FileStatus fetch_file_status(const std::string& uri, const InputStorage& storage) {
+  if (uri.starts_with(kS3Scheme)) return fetch_object_status(storage, uri);
   const FileOperationScope scope(uri);
-  return fetch_posix_status(uri, resolve_file_path(uri, data_directory));
+  return fetch_posix_status(uri, resolve_file_path(uri, storage.data_directory));
 }
 
-std::unique_ptr<FileReader> open_file(const std::string& uri, const FileStatus& status,
-                                      const std::filesystem::path& data_directory) {
-  if (uri.starts_with(kS3Scheme)) return std::make_unique<S3ObjectReader>(uri, status);
+std::unique_ptr<FileReader> open_file(const std::string& uri, const FileStatus& status, const InputStorage& storage) {
+  if (uri.starts_with(kS3Scheme)) return std::make_unique<S3ObjectReader>(uri, status, storage);
   const FileOperationScope scope(uri);
-  return std::make_unique<PosixFileReader>(uri, status, resolve_file_path(uri, data_directory));
+  return std::make_unique<PosixFileReader>(uri, status, resolve_file_path(uri, storage.data_directory));
 }
 
 }  // namespace exactsplit

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <span>
@@ -10,6 +9,7 @@
 #include "common/bytes.h"
 #include "common/error.h"
 #include "common/range_set.h"
+#include "input/io/input_storage.h"
 #include "input/io/read_statistics.h"
 
 namespace exactsplit {
@@ -47,6 +47,10 @@ class FileReader {
 
   // Returns whether a request of this reader has found the remote object with its version.
   [[nodiscard]] virtual bool has_confirmed_version() const { return false; }
+
+  // Returns null unless this reader repeats each request to detect corruption in transit. Otherwise returns a reader of
+  // the same version that does not, so its bytes must be verified before use.
+  [[nodiscard]] virtual std::shared_ptr<const FileReader> find_unconfirmed_reader() const { return nullptr; }
 
   // Declares that the file will be read again, possibly by another reader. A remote one then caches what it fetches.
   virtual void keep_fetched_bytes() const {}
@@ -99,14 +103,13 @@ void check_same_version(const std::string& uri, const std::string& version, cons
 
 // Throws kRefused if the process may not read the file. Waiting for a permission would never end, so pinning refuses
 // what a later read reports as unavailable.
-void check_read_permission(const std::string& uri, const std::filesystem::path& data_directory);
+void check_read_permission(const std::string& uri, const InputStorage& storage);
 
 // Opens the file, or sends a HEAD request. Throws kUnavailable if the file is absent or unreachable, but kRefused for
 // an S3 object that is absent from an existing bucket.
-FileStatus fetch_file_status(const std::string& uri, const std::filesystem::path& data_directory);
+FileStatus fetch_file_status(const std::string& uri, const InputStorage& storage);
 
 // Returns a reader of the version that `status` describes.
-std::unique_ptr<FileReader> open_file(const std::string& uri, const FileStatus& status,
-                                      const std::filesystem::path& data_directory);
+std::unique_ptr<FileReader> open_file(const std::string& uri, const FileStatus& status, const InputStorage& storage);
 
 }  // namespace exactsplit

@@ -11,12 +11,12 @@
 
 namespace exactsplit {
 
-std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
-                                          const std::filesystem::path& data_directory, uint32_t reader_version,
-                                          const ListingOptions& options) {
+std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const InputStorage& storage,
+                                          uint32_t reader_version, const ListingOptions& options) {
   FileCollector collector(reader_version, options.memory);
-  DirectoryWalker walker(collector, {.data_directory = data_directory, .denial_message = options.denial_message});
-  PrefixLister prefix_lister(collector, paths, options.statuses);
+  DirectoryWalker walker(collector,
+                         {.data_directory = storage.data_directory, .denial_message = options.denial_message});
+  PrefixLister prefix_lister(storage, collector, paths, options.statuses);
   try {
     for (const std::string& path : paths) {
       if (path.starts_with(kSyntheticScheme)) {
@@ -35,8 +35,8 @@ std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
   } catch (const std::filesystem::filesystem_error& error) {
     throw convert_listing_error(error);
   }
-  std::vector<std::string> uris = collector.take_uris([](const std::string& uri) {
-    return uri.starts_with(kS3Scheme) ? get_s3_client().get_object(parse_s3_uri(uri)) : read_file(uri);
+  std::vector<std::string> uris = collector.take_uris([&](const std::string& uri) {
+    return uri.starts_with(kS3Scheme) ? storage.get_s3_client().get_object(parse_s3_uri(uri)) : read_file(uri);
   });
   for (const std::string& uri : uris) check_uri_encoding(uri);
   return uris;

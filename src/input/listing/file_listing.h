@@ -1,12 +1,12 @@
 #pragma once
 
-#include <filesystem>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
 #include "input/inventory/file_list_memory.h"
 #include "input/io/file_reader.h"
+#include "input/io/input_storage.h"
 #include "model/job.h"
 
 namespace exactsplit {
@@ -25,12 +25,12 @@ struct ListingOptions {
 
 // Returns the sorted URIs of the files that `paths` (input.paths) reach, without reading them. Directories and S3
 // prefixes are listed recursively, following links and skipping hidden names. A path that has wildcards and does not
-// exist is a PathPattern. A local:// path yields this worker's files under `data_directory`, which may be none. Errors:
+// exist is a PathPattern. A local:// path yields this worker's files under `storage.data_directory`, which may be none.
+// Errors:
 //   kRefused: an unknown scheme, another path without files, a link cycle, a file that is reached twice, data under a
 //     hidden name, or a directory that DirectoryMarkers recognizes.
 //   kUnavailable: an I/O error or an S3 outage.
-std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
-                                          const std::filesystem::path& data_directory,
+std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const InputStorage& storage,
                                           uint32_t reader_version = kLatestReaderVersion,
                                           const ListingOptions& options = {});
 

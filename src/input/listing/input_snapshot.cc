@@ -26,21 +26,21 @@ struct Listing {
 using PinnedVersions = std::vector<std::pair<std::string, std::string>>;
 
 // A local:// file is pinned by another version than that of its status, which is therefore read before it is pinned.
-PinnedVersions fetch_local_versions(const std::vector<std::string>& uris, const fs::path& data_directory) {
+PinnedVersions fetch_local_versions(const std::vector<std::string>& uris, const InputStorage& storage) {
   PinnedVersions versions;
   for (const std::string& uri : uris) versions.emplace_back(uri, "");
   if (std::ranges::none_of(uris, is_local_uri)) return versions;
   IoTaskRunner().run_parallel(uris.size(), [&](size_t index) {
     if (!is_local_uri(uris[index])) return;
-    check_read_permission(uris[index], data_directory);
-    versions[index].second = fetch_file_status(uris[index], data_directory).version;
+    check_read_permission(uris[index], storage);
+    versions[index].second = fetch_file_status(uris[index], storage).version;
   });
   return versions;
 }
 
 // Returns a pinned file that `listing` lacks, or that has another version now.
 std::optional<std::string> find_changed_file(const PinnedVersions& versions, const Listing& listing,
-                                             const fs::path& data_directory) {
+                                             const InputStorage& storage) {
   std::vector<const PinnedVersions::value_type*> unconfirmed_files;
   for (const auto& entry : versions) {
     const auto& [uri, version] = entry;
@@ -52,7 +52,7 @@ std::optional<std::string> find_changed_file(const PinnedVersions& versions, con
   }
   IoTaskRunner().run_parallel(unconfirmed_files.size(), [&](size_t index) {
     const auto& [uri, version] = *unconfirmed_files[index];
-    if (is_same_version(fetch_file_status(uri, data_directory).version, version)) unconfirmed_files[index] = nullptr;
+    if (is_same_version(fetch_file_status(uri, storage).version, version)) unconfirmed_files[index] = nullptr;
   });
   std::erase(unconfirmed_files, nullptr);
   return unconfirmed_files.empty() ? std::nullopt : std::optional(unconfirmed_files.front()->first);
@@ -68,13 +68,13 @@ void check_has_version(const InputFile& file) {
 
 }  // namespace
 
-std::vector<InputFile> pin_input_snapshot(const std::vector<std::string>& paths, const fs::path& data_directory,
+std::vector<InputFile> pin_input_snapshot(const std::vector<std::string>& paths, const InputStorage& storage,
                                           uint32_t reader_version, const FilePinner& pin_files, ListingOptions options,
                                           const std::function<bool(const std::string&)>& is_omitted) {
   const auto list_files = [&] {
     Listing listing;
     options.statuses = &listing.statuses;
-    listing.uris = list_input_files(paths, data_directory, reader_version, options);
+    listing.uris = list_input_files(paths, storage, reader_version, options);
     if (is_omitted) std::erase_if(listing.uris, is_omitted);
     return listing;
   };
@@ -84,7 +84,7 @@ std::vector<InputFile> pin_input_snapshot(const std::vector<std::string>& paths,
     PinnedVersions versions;
     std::vector<InputFile> files;
     try {
-      versions = fetch_local_versions(listing.uris, data_directory);
+      versions = fetch_local_versions(listing.uris, storage);
       files = pin_files(listing.uris, listing.statuses);
     } catch (const Error& error) {
       if (error.get_kind() != ErrorKind::kRefused || attempt == kMaxAttemptCount) throw;
@@ -99,12 +99,11 @@ std::vector<InputFile> pin_input_snapshot(const std::vector<std::string>& paths,
       if (!is_local_uri(files[index].uri)) versions[index].second = files[index].version;
     }
     listing = list_files();
-    const std::optional<std::string> changed_uri = find_changed_file(versions, listing, data_directory);
+    const std::optional<std::string> changed_uri = find_changed_file(versions, listing, storage);
     if (!changed_uri && listing.uris.size() == files.size()) return files;
     if (attempt == kMaxAttemptCount) {
       // A rewrite between a listing and its pins also looks like added files, but it changes the earlier pins.
-      const auto rewritten_uri =
-          changed_uri ? changed_uri : find_changed_file(previous_versions, listing, data_directory);
+      const auto rewritten_uri = changed_uri ? changed_uri : find_changed_file(previous_versions, listing, storage);
       if (!rewritten_uri && !previous_versions.empty()) return files;
       throw_refused(
           "cannot pin the input: it changed during each of {} attempts, last at file {}; run the job when the writer "

@@ -16,8 +16,9 @@ std::string get_bucket_uri(const std::string& bucket) { return fmt::format("{}{}
 
 }  // namespace
 
-PrefixLister::PrefixLister(FileCollector& collector, const std::vector<std::string>& paths, ListedStatuses* statuses)
-    : collector_(collector), statuses_(statuses) {
+PrefixLister::PrefixLister(const InputStorage& storage, FileCollector& collector, const std::vector<std::string>& paths,
+                           ListedStatuses* statuses)
+    : storage_(storage), collector_(collector), statuses_(statuses) {
   std::vector<std::string> uris;
   std::ranges::copy_if(paths, std::back_inserter(uris), [](const auto& path) { return path.starts_with(kS3Scheme); });
   std::mutex mutex;
@@ -25,7 +26,7 @@ PrefixLister::PrefixLister(FileCollector& collector, const std::vector<std::stri
     const S3Location object = get_object(parse_s3_uri(uris[index]));
     // A policy that covers only KEY/* denies this request. MinIO rejects "//", and only its listing says why.
     if (append_slash(object.key) == object.key || object.key.find("//") != std::string::npos) return;
-    const S3ObjectInfo status = get_s3_client().probe_object(object).value_or(S3ObjectInfo());
+    const S3ObjectInfo status = storage_.get_s3_client().probe_object(object).value_or(S3ObjectInfo());
     if (status.size == 0) return;
     const std::scoped_lock lock(mutex);
     if (statuses_ != nullptr) (*statuses_)[get_bucket_uri(object.bucket) + object.key] = {status.etag, status.size};
@@ -41,7 +42,7 @@ PrefixLister::Probes PrefixLister::start_probes(const S3Location& root) {
     // Any object makes a marker of the other directories.
     const bool needs_all_names = reader_rules::kAllIcebergNames.applies_to(collector_.get_reader_version()) &&
                                  split_path(candidate).back() == DirectoryMarkers::kIcebergDirectory;
-    probes.push_back(std::async(std::launch::async, &S3Client::probe_prefix, &get_s3_client(),
+    probes.push_back(std::async(std::launch::async, &S3Client::probe_prefix, &storage_.get_s3_client(),
                                 S3Location{root.bucket, candidate + '/'}, root.key,
                                 needs_all_names ? ProbeExtent::kAllChildren : ProbeExtent::kFirstObjects));
   }
@@ -63,7 +64,7 @@ std::vector<S3ObjectInfo> PrefixLister::list_objects(const S3Location& prefix) {
   constexpr uint64_t kObjectsPerFile = 8;
   const std::string bucket_uri = get_bucket_uri(prefix.bucket);
   uint64_t size_bytes = 0;
-  return get_s3_client().list_objects(prefix, [&](const S3ObjectInfo& object) {
+  return storage_.get_s3_client().list_objects(prefix, [&](const S3ObjectInfo& object) {
     const uint64_t file_bytes = estimate_file_memory(bucket_uri + object.key);
     size_bytes += file_bytes / kObjectsPerFile;
     const bool is_dropped = !collector_.try_reserve_object(size_bytes, file_bytes);
@@ -99,7 +100,7 @@ bool PrefixLister::add_object_or_prefix(const std::string& path) {
                        objects);
   }
   if (collector_.is_only_counting()) return true;
-  if (may_be_object && get_s3_client().head_object(object)) return add_object();
+  if (may_be_object && storage_.get_s3_client().head_object(object)) return add_object();
   throw_refused("cannot list input path {}: no such object or prefix", quote_text(path));
 }
 

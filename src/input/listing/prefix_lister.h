@@ -16,7 +16,8 @@ class PrefixLister {
  public:
   // Requests those of `paths` that may name an object, in parallel, because they may be all files of a table.
   // `statuses` may be null.
-  PrefixLister(FileCollector& collector, const std::vector<std::string>& paths, ListedStatuses* statuses);
+  PrefixLister(const InputStorage& storage, FileCollector& collector, const std::vector<std::string>& paths,
+               ListedStatuses* statuses);
 
   // Lists and finishes one of the paths.
   void add_path(const std::string& path);
@@ -34,6 +35,7 @@ class PrefixLister {
   // `objects` are all objects under `root`.
   bool add_objects(const S3Location& root, const PathPattern& pattern, const std::vector<S3ObjectInfo>& objects);
 
+  const InputStorage& storage_;
   FileCollector& collector_;
   ListedStatuses* statuses_;
   std::unordered_set<std::string> object_paths_;  // The paths that name an object with content.

@@ -8,9 +8,9 @@
 namespace exactsplit {
 namespace {
 
-std::optional<TableFormat> find_prefix_format(const std::string& uri) {
+std::optional<TableFormat> find_prefix_format(const InputStorage& storage, const std::string& uri) {
   const S3Location root = parse_s3_uri(uri.ends_with('/') ? uri : uri + '/');
-  S3Client& client = get_s3_client();
+  S3Client& client = storage.get_s3_client();
   if (!client.probe_prefix({root.bucket, root.key + "_delta_log/"}, root.key).empty()) return TableFormat::kDelta;
   const std::vector<S3ObjectInfo> objects =
       client.probe_prefix({root.bucket, root.key + "metadata/"}, root.key, ProbeExtent::kAllChildren);
@@ -20,10 +20,10 @@ std::optional<TableFormat> find_prefix_format(const std::string& uri) {
 
 }  // namespace
 
-std::optional<TableFormat> find_table_format(const std::string& path) {
+std::optional<TableFormat> find_table_format(const InputStorage& storage, const std::string& path) {
   if (!path.starts_with('/') && !path.starts_with(kS3Scheme)) return std::nullopt;
   if (is_iceberg_metadata_file(path)) return TableFormat::kIceberg;
-  return path.starts_with('/') ? find_plain_table_format(path) : find_prefix_format(path);
+  return path.starts_with('/') ? find_plain_table_format(path) : find_prefix_format(storage, path);
 }
 
 }  // namespace exactsplit

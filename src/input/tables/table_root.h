@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "input/inventory/table_schema.h"
+#include "input/io/input_storage.h"
 
 namespace exactsplit {
 
@@ -17,7 +18,7 @@ std::string get_table_directory(const std::string& path);
 // Returns the format if `path`, an entry of input.paths, is a table's directory or an Iceberg metadata file, on disk or
 // S3. Such a path is not listed: a worker resolves it. Reads no file. Thread-safe. Throws kUnavailable for an I/O
 // error.
-std::optional<TableFormat> find_table_format(const std::string& path);
+std::optional<TableFormat> find_table_format(const InputStorage& storage, const std::string& path);
 
 // The same for a path that is no URI.
 std::optional<TableFormat> find_plain_table_format(const std::string& path);

@@ -104,10 +104,10 @@ std::optional<struct stat> find_path_status(const std::string& path) {
   throw_unavailable("cannot read file {}: {}", quote_text(path), error.message());
 }
 
-std::vector<DirectoryEntry> list_prefix(const std::string& uri) {
+std::vector<DirectoryEntry> list_prefix(const InputStorage& storage, const std::string& uri) {
   const S3Location prefix = parse_s3_uri(uri.ends_with('/') ? uri : uri + '/');
   std::vector<DirectoryEntry> entries;
-  for (const S3ObjectInfo& object : get_s3_client().list_objects(prefix)) {
+  for (const S3ObjectInfo& object : storage.get_s3_client().list_objects(prefix)) {
     const std::string name = object.key.substr(prefix.key.size());
     if (name.empty() || name.find('/') != std::string::npos) continue;
     entries.push_back(
@@ -138,8 +138,8 @@ std::string resolve_table_uri(std::string_view base_uri, std::string_view locati
   return fmt::format("{}{}{}", base_uri, base_uri.ends_with('/') ? "" : "/", location);
 }
 
-std::vector<DirectoryEntry> list_table_directory(const std::string& uri) {
-  if (uri.starts_with(kS3Scheme)) return list_prefix(uri);
+std::vector<DirectoryEntry> list_table_directory(const InputStorage& storage, const std::string& uri) {
+  if (uri.starts_with(kS3Scheme)) return list_prefix(storage, uri);
   const std::optional<struct stat> directory = find_path_status(uri);
   if (!directory || !S_ISDIR(directory->st_mode)) return {};
   check_read_permission(uri, {});
@@ -156,19 +156,19 @@ std::vector<DirectoryEntry> list_table_directory(const std::string& uri) {
   return entries;
 }
 
-std::optional<Bytes> read_table_file(const std::string& uri) {
-  if (uri.starts_with(kS3Scheme)) return get_s3_client().get_object(parse_s3_uri(uri));
+std::optional<Bytes> read_table_file(const InputStorage& storage, const std::string& uri) {
+  if (uri.starts_with(kS3Scheme)) return storage.get_s3_client().get_object(parse_s3_uri(uri));
   check_read_permission(uri, {});
   const FileOperationScope scope(uri);
   return read_file(uri);
 }
 
-std::optional<FileStatus> find_table_file_status(const std::string& uri) {
+std::optional<FileStatus> find_table_file_status(const InputStorage& storage, const std::string& uri) {
   try {
-    return fetch_file_status(uri, {});
+    return fetch_file_status(uri, storage);
   } catch (const Error& error) {
     const bool is_absent = uri.starts_with(kS3Scheme) ? error.get_kind() == ErrorKind::kRefused &&
-                                                            !get_s3_client().head_object(parse_s3_uri(uri))
+                                                            !storage.get_s3_client().head_object(parse_s3_uri(uri))
                                                       : !find_path_status(uri);
     if (is_absent) return std::nullopt;
     check_read_permission(uri, {});
@@ -176,9 +176,9 @@ std::optional<FileStatus> find_table_file_status(const std::string& uri) {
   }
 }
 
-std::unique_ptr<FileReader> open_table_file(const std::string& uri) {
-  const std::optional<FileStatus> status = find_table_file_status(uri);
-  return status ? open_file(uri, *status, {}) : nullptr;
+std::unique_ptr<FileReader> open_table_file(const InputStorage& storage, const std::string& uri) {
+  const std::optional<FileStatus> status = find_table_file_status(storage, uri);
+  return status ? open_file(uri, *status, storage) : nullptr;
 }
 
 void read_record_batches(const FileReader& reader, std::span<const std::string_view> column_paths,

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "input/io/file_reader.h"
+#include "input/io/input_storage.h"
 
 namespace arrow {
 class RecordBatch;
@@ -28,16 +29,16 @@ struct DirectoryEntry {
 };
 
 // Returns the files directly in the directory, sorted by name. Returns none if it is absent.
-std::vector<DirectoryEntry> list_table_directory(const std::string& uri);
+std::vector<DirectoryEntry> list_table_directory(const InputStorage& storage, const std::string& uri);
 
 // Returns nothing if the file is absent.
-std::optional<Bytes> read_table_file(const std::string& uri);
+std::optional<Bytes> read_table_file(const InputStorage& storage, const std::string& uri);
 
 // Returns nothing if the file is absent.
-std::optional<FileStatus> find_table_file_status(const std::string& uri);
+std::optional<FileStatus> find_table_file_status(const InputStorage& storage, const std::string& uri);
 
 // Returns null if the file is absent.
-std::unique_ptr<FileReader> open_table_file(const std::string& uri);
+std::unique_ptr<FileReader> open_table_file(const InputStorage& storage, const std::string& uri);
 
 // Passes the rows of a Parquet file to `consume` in order. A batch has only the leaves at or below those of
 // `column_paths`, such as "add.path", that the file has. Throws kRefused for a corrupt file.

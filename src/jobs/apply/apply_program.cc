@@ -99,11 +99,12 @@ class ApplyProgram final : public StagedProgram {
       : context_(context),
         parameters_(parse_parameters(context.parameters)),
         router_(parameters_.policy, parameters_.spelling_variants, *context.store),
-        output_(parameters_.output,
+        output_(context.dataset->get_storage(), parameters_.output,
                 {context.job_id, context.record_checksum, context.dataset->get_inventory_digest(),
                  compute_part_row_count(context.cluster)},
                 context.output_volume),
-        commit_(*context.store, context.job_id, context.record_checksum, parameters_.output,
+        commit_(*context.store, context.dataset->get_storage(), context.job_id, context.record_checksum,
+                parameters_.output,
                 [this](const std::string& request_digest, const Bytes& /*summary*/) {
                   return compute_legacy_request_digests(context_.dataset->get_inventory_digest(),
                                                         context_.job->settings, context_.parameters)

@@ -27,9 +27,10 @@ size_t get_part_count(const Bytes& summary) { return Json::parse(summary).at("fi
 
 }  // namespace
 
-OutputCommit::OutputCommit(Store& store, std::string job_id, uint64_t record_checksum, std::string output_uri,
-                           LegacyOutputMatcher matches_legacy_output)
+OutputCommit::OutputCommit(Store& store, InputStorage storage, std::string job_id, uint64_t record_checksum,
+                           std::string output_uri, LegacyOutputMatcher matches_legacy_output)
     : store_(store),
+      storage_(std::move(storage)),
       identity_{std::move(job_id), record_checksum},
       output_uri_(std::move(output_uri)),
       key_(fmt::format("jobs/{}/{:016x}/commit", identity_.job_id, record_checksum)),
@@ -70,7 +71,7 @@ uint64_t OutputCommit::claim_output(const OutputDirectory& output) const {
 bool OutputCommit::is_aborted(const OutputIdentity& identity) const {
   if (!is_job_id(identity.job_id)) return false;
   const auto document =
-      OutputCommit(store_, identity.job_id, identity.record_checksum, output_uri_, {}).load_document();
+      OutputCommit(store_, storage_, identity.job_id, identity.record_checksum, output_uri_, {}).load_document();
   return document && document->at("decision") == "abort";
 }
 
@@ -145,7 +146,7 @@ std::optional<Json> OutputCommit::match_summary(const OutputDirectory& output, c
 std::optional<Json> OutputCommit::recover_commit(const Volume& volume, bool requires_output) const {
   std::optional<std::pair<OutputIdentity, Bytes>> found;
   try {
-    const OutputDirectory output(output_uri_, identity_, volume);
+    const OutputDirectory output(storage_, output_uri_, identity_, volume);
     found = output.find_summary();
     if (!found) return std::nullopt;
     return match_summary(output, found->first, found->second);
@@ -157,7 +158,7 @@ std::optional<Json> OutputCommit::recover_commit(const Volume& volume, bool requ
 }
 
 void OutputCommit::complete_commit(const Json& document) const {
-  const OutputDirectory output(output_uri_, document.at("identity"));
+  const OutputDirectory output(storage_, output_uri_, document.at("identity"));
   const Bytes summary = document.at("summary");
   try {
     output.check_parts(get_part_count(summary));

@@ -28,7 +28,7 @@ class OutputCommit {
   using LegacyOutputMatcher = std::function<bool(const std::string& request_digest, const Bytes& summary)>;
 
   // `store` must outlive the object. Performs no I/O.
-  OutputCommit(Store& store, std::string job_id, uint64_t record_checksum, std::string output_uri,
+  OutputCommit(Store& store, InputStorage storage, std::string job_id, uint64_t record_checksum, std::string output_uri,
                LegacyOutputMatcher matches_legacy_output);
 
   // Makes workers of release 0.4.1 and earlier wait instead of resuming the job: they know no commit point, and refuse
@@ -68,6 +68,7 @@ class OutputCommit {
   void complete_commit(const nlohmann::json& document) const;
 
   Store& store_;
+  InputStorage storage_;
   OutputIdentity identity_;  // Only its job_id and record_checksum are set.
   std::string output_uri_;
   std::string key_;

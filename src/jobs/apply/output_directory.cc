@@ -123,8 +123,11 @@ void from_json(const nlohmann::json& document, OutputIdentity& identity) {
   document.at("part_row_count").get_to(identity.part_row_count);
 }
 
-OutputDirectory::OutputDirectory(std::string uri, OutputIdentity identity, Volume volume)
-    : prefix_(std::move(uri)), identity_(std::move(identity)), volume_(std::move(volume)) {
+OutputDirectory::OutputDirectory(InputStorage storage, std::string uri, OutputIdentity identity, Volume volume)
+    : storage_(std::move(storage)),
+      prefix_(std::move(uri)),
+      identity_(std::move(identity)),
+      volume_(std::move(volume)) {
   if (!prefix_.ends_with('/')) prefix_ += '/';
 }
 
@@ -201,7 +204,7 @@ void OutputDirectory::write_summary(const Bytes& summary, const std::function<vo
       output.check_existing_file(kSuccessName, summary);
     // As in the store, a further put is the barrier that makes the previous one durable on MinIO.
     if (output.is_s3())
-      get_s3_client().put_object(parse_s3_uri(output.prefix_ + create_temporary_name("barrier")), "1");
+      output.storage_.get_s3_client().put_object(parse_s3_uri(output.prefix_ + create_temporary_name("barrier")), "1");
     for (const std::string& name : output.list_names()) {
       if (is_temporary_name(name)) output.try_remove_object(name);
     }
@@ -246,7 +249,7 @@ void OutputDirectory::check_ancestor_inodes(const std::vector<std::string>& expe
 uint64_t OutputDirectory::store_identity() const {
   const auto create_identity = [this, bytes = encode_identity(identity_)] {
     if (!is_s3()) return create_file_if_absent(prefix_ + kIdentityName, bytes);
-    return get_s3_client().put_object_if_absent(parse_s3_uri(prefix_ + kIdentityName), bytes);
+    return storage_.get_s3_client().put_object_if_absent(parse_s3_uri(prefix_ + kIdentityName), bytes);
   };
   if (!is_s3()) {
     check_volume();
@@ -367,7 +370,7 @@ void OutputDirectory::check_existing_file(const std::string& name, ByteView byte
 std::string OutputDirectory::stage_file(const std::string& name, ByteView bytes) const {
   std::string temporary_name = create_temporary_name(name);
   if (is_s3()) {
-    get_s3_client().put_object(parse_s3_uri(prefix_ + temporary_name), bytes);
+    storage_.get_s3_client().put_object(parse_s3_uri(prefix_ + temporary_name), bytes);
   } else {
     replace_file(prefix_ + temporary_name, bytes);
   }
@@ -396,7 +399,7 @@ void OutputDirectory::overwrite_file(const std::string& temporary_name, const st
   const std::string source = prefix_ + temporary_name;
   const std::string destination = prefix_ + name;
   if (is_s3()) {
-    if (get_s3_client().copy_object(parse_s3_uri(source), parse_s3_uri(destination))) return;
+    if (storage_.get_s3_client().copy_object(parse_s3_uri(source), parse_s3_uri(destination))) return;
   } else {
     if (::rename(source.c_str(), destination.c_str()) == 0) return sync_parent_directory(destination);
     if (errno != ENOENT) throw_entry_error("replace", destination, volume_);
@@ -405,7 +408,7 @@ void OutputDirectory::overwrite_file(const std::string& temporary_name, const st
 }
 
 bool OutputDirectory::has_s3_object(const std::string& name) const {
-  return is_s3() && get_s3_client().head_object(parse_s3_uri(prefix_ + name));
+  return is_s3() && storage_.get_s3_client().head_object(parse_s3_uri(prefix_ + name));
 }
 
 bool OutputDirectory::is_s3() const { return prefix_.starts_with(kS3Scheme); }
@@ -414,7 +417,7 @@ std::set<std::string> OutputDirectory::list_names(const std::string& name_prefix
   std::set<std::string> names;
   if (is_s3()) {
     const S3Location location = parse_s3_uri(prefix_);
-    for (const S3ObjectInfo& object : get_s3_client().list_objects(parse_s3_uri(prefix_ + name_prefix))) {
+    for (const S3ObjectInfo& object : storage_.get_s3_client().list_objects(parse_s3_uri(prefix_ + name_prefix))) {
       if (object.key != location.key) names.insert(object.key.substr(location.key.size()));
     }
     return names;
@@ -429,14 +432,14 @@ std::set<std::string> OutputDirectory::list_names(const std::string& name_prefix
 }
 
 std::optional<Bytes> OutputDirectory::read_object(const std::string& name) const {
-  if (is_s3()) return get_s3_client().get_object(parse_s3_uri(prefix_ + name));
+  if (is_s3()) return storage_.get_s3_client().get_object(parse_s3_uri(prefix_ + name));
   if (std::optional<Bytes> bytes = read_file(prefix_ + name)) return bytes;
   revalidate_ancestors(prefix_);
   return read_file(prefix_ + name);
 }
 
 void OutputDirectory::remove_object(const std::string& name) const {
-  if (is_s3()) return get_s3_client().delete_object(parse_s3_uri(prefix_ + name));
+  if (is_s3()) return storage_.get_s3_client().delete_object(parse_s3_uri(prefix_ + name));
   const std::string path = prefix_ + name;
   if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw_entry_error("remove", path, volume_);
 }

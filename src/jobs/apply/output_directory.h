@@ -10,6 +10,7 @@
 
 #include "common/bytes.h"
 #include "common/mount.h"
+#include "input/io/input_storage.h"
 
 namespace exactsplit {
 
@@ -38,7 +39,7 @@ void from_json(const nlohmann::json& document, OutputIdentity& identity);
 class OutputDirectory {
  public:
   // Performs no I/O. On a machine that lacks `volume`, the directory is unavailable.
-  OutputDirectory(std::string uri, OutputIdentity identity, Volume volume = {});
+  OutputDirectory(InputStorage storage, std::string uri, OutputIdentity identity, Volume volume = {});
 
   [[nodiscard]] const OutputIdentity& get_identity() const { return identity_; }
   void set_part_row_count(uint64_t part_row_count) { identity_.part_row_count = part_row_count; }
@@ -115,6 +116,7 @@ class OutputDirectory {
   void remove_object(const std::string& name) const;
   void try_remove_object(const std::string& name) const;
 
+  InputStorage storage_;
   std::string prefix_;  // Ends in '/'.
   OutputIdentity identity_;
   Volume volume_;

@@ -52,10 +52,10 @@ void check_output_overlap(const std::string& output, const std::vector<std::stri
 }
 
 // An accepted job takes a missing bucket for an outage. If the server does not answer, the job waits for it.
-void check_output_bucket(const std::string& output) {
+void check_output_bucket(const InputStorage& storage, const std::string& output) {
   try {
-    run_output_operation("bucket of " + output, kShortLookupTimeout, [output] {
-      get_s3_client().check_bucket(parse_s3_uri(output.ends_with('/') ? output : output + '/'));
+    run_output_operation("bucket of " + output, kShortLookupTimeout, [storage, output] {
+      storage.get_s3_client().check_bucket(parse_s3_uri(output.ends_with('/') ? output : output + '/'));
     });
   } catch (const MissingBucketError&) {
     throw;
@@ -141,8 +141,8 @@ bool has_writable_worker(ApiContext& context, const std::string& output, const V
 
 Volume validate_apply_output(ApiContext& context, const Job& job, const std::string& output) {
   Volume volume = is_uri(output) ? Volume() : find_output_volume(output);
-  check_output_overlap(output, resolve_local_paths(job.input.paths, context.options.data_directory));
-  if (output.starts_with(kS3Scheme)) check_output_bucket(output);
+  check_output_overlap(output, resolve_local_paths(job.input.paths, context.options.storage.data_directory));
+  if (output.starts_with(kS3Scheme)) check_output_bucket(context.options.storage, output);
   if (is_uri(output)) return volume;
   // A mount point may also be absent or hold files, so only other workers can tell that this one lacks the volume.
   const auto timeout = may_lack_volume(output, volume) ? kLookupTimeout : kShortLookupTimeout;

@@ -308,9 +308,10 @@ void cancel_job(ApiContext& context, const std::string& job_id, const std::strin
       });
       return digest;
     };
-    job_store.save_outcome(*record, resolve_outcome(
-                                        context.services.store, job_store, *record, cancellation,
-                                        [&] { return load_reserved_record(context, *record); }, build_inventory));
+    job_store.save_outcome(*record,
+                           resolve_outcome(
+                               context.services.store, context.options.storage, job_store, *record, cancellation,
+                               [&] { return load_reserved_record(context, *record); }, build_inventory));
   }
   context.engine.stop_job(*record);
 }

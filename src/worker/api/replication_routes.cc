@@ -16,7 +16,7 @@ constexpr std::chrono::milliseconds kWaitTime{500};
 
 std::unique_ptr<Replicator> add_replication_routes(HttpServer& server, ApiContext& context) {
   const auto create_memory = [&context] { return create_file_list_memory(context); };
-  add_holder_routes(server, context.peer_client, context.options.data_directory, create_memory);
+  add_holder_routes(server, context.peer_client, context.options.storage, create_memory);
   auto replicator = std::make_unique<Replicator>(
       InspectionPool(context.services.worker_directory, context.peer_client), context.services.inventory_service,
       std::bind_front(build_requested_inventory, std::ref(context)), create_memory);

@@ -29,7 +29,7 @@ HttpResponse list_workers(ApiContext& context, const HttpRequest& request) {
 
 HttpResponse describe_self(ApiContext& context, const HttpRequest& /*request*/) {
   nlohmann::json worker = describe_worker(context.options.identity);
-  const std::string& data_directory = context.options.data_directory.native();
+  const std::string& data_directory = context.options.storage.data_directory.native();
   worker.update({{"pid", getpid()},
                  {"pool", context.pool_name},
                  {"release", get_release()},

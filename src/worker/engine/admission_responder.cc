@@ -79,8 +79,8 @@ void AdmissionResponder::answer_poll() {
       [=, this, digest = context_.polled_job.inventory_digest(),
        assigned_rows = error_handler_.get_policy().get_assigned_rows()](JobLoader& loader) -> Reply {
         const std::shared_ptr<const Dataset> dataset = loader.get_dataset_loader().load_dataset(digest);
-        const RangeSet rows =
-            dataset->find_readable_rows().compute_difference(find_absent_rows(dataset->get_inventory(), suspect_rows));
+        const RangeSet rows = dataset->find_readable_rows().compute_difference(
+            find_absent_rows(dataset->get_storage(), dataset->get_inventory(), suspect_rows));
         const RangeSet changed_rows = dataset->find_changed_rows(all_rows.compute_difference(rows));
         const Reply reply =
             create_reply(rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows, changed_rows);

@@ -74,11 +74,11 @@ bool matches_legacy_output(Store& store, JobStore& job_store, const JobRecord& r
 
 }  // namespace
 
-Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& record, Outcome outcome,
-                        const RecordLoader& load_record, const InventoryBuilder& build_inventory,
+Outcome resolve_outcome(Store& store, const InputStorage& storage, JobStore& job_store, const JobRecord& record,
+                        Outcome outcome, const RecordLoader& load_record, const InventoryBuilder& build_inventory,
                         bool requires_output) {
   if (!get_program_traits(record.kind).writes_output || outcome.state == OutcomeState::kSucceeded) return outcome;
-  const OutputCommit commit(store, record.id, record.checksum, record.parameters.at("output"),
+  const OutputCommit commit(store, storage, record.id, record.checksum, record.parameters.at("output"),
                             [&](const std::string& request_digest, const Bytes& summary) {
                               return matches_legacy_output(store, job_store, record, load_record, build_inventory,
                                                            request_digest, summary);
@@ -107,10 +107,10 @@ Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& reco
   return outcome;
 }
 
-void check_legacy_inventory(Store& store, JobStore& job_store, const std::shared_ptr<const JobRecord>& record,
-                            const std::string& inventory_digest) {
+void check_legacy_inventory(Store& store, const InputStorage& storage, JobStore& job_store,
+                            const std::shared_ptr<const JobRecord>& record, const std::string& inventory_digest) {
   if (!get_program_traits(record->kind).writes_output || !record->release.empty()) return;
-  const OutputCommit commit(store, record->id, record->checksum, record->parameters.at("output"),
+  const OutputCommit commit(store, storage, record->id, record->checksum, record->parameters.at("output"),
                             [&](const std::string& request_digest, const Bytes& summary) {
                               return matches_legacy_output(
                                   store, job_store, *record, [&] { return record; },

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "input/io/input_storage.h"
 #include "worker/job_store/job_record.h"
 
 namespace exactsplit {
@@ -22,14 +23,14 @@ using RecordLoader = std::function<std::shared_ptr<const JobRecord>()>;
 // Calls `load_record` only to compare the job with the _SUCCESS of an earlier release, and `build_inventory` only if
 // that job has no pin.
 // Set `requires_output` if a restore may have removed the commit. An unavailable output then throws without one too.
-Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& record, Outcome outcome,
-                        const RecordLoader& load_record, const InventoryBuilder& build_inventory,
+Outcome resolve_outcome(Store& store, const InputStorage& storage, JobStore& job_store, const JobRecord& record,
+                        Outcome outcome, const RecordLoader& load_record, const InventoryBuilder& build_inventory,
                         bool requires_output = false);
 
 // Call it before pinning `inventory_digest`. Throws kUnavailable if `record` is an apply job of release 0.4.1 or
 // earlier that may have completed its output on another inventory. With that pin, it would be refused beside its
 // _SUCCESS. Blocks.
-void check_legacy_inventory(Store& store, JobStore& job_store, const std::shared_ptr<const JobRecord>& record,
-                            const std::string& inventory_digest);
+void check_legacy_inventory(Store& store, const InputStorage& storage, JobStore& job_store,
+                            const std::shared_ptr<const JobRecord>& record, const std::string& inventory_digest);
 
 }  // namespace exactsplit

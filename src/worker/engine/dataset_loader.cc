@@ -60,7 +60,7 @@ std::shared_ptr<Dataset> DatasetLoader::create_dataset(const std::shared_ptr<con
   if (record->parameters.contains("policy")) policy = parse_policy(record->parameters["policy"].dump());
   const auto job = definition_.load_job();
   const auto open_dataset = [&](const std::vector<bool>& is_pruned) {
-    return std::make_shared<Dataset>(inventory, *job, resources_.options.data_directory, cache_, task_queue_,
+    return std::make_shared<Dataset>(inventory, *job, resources_.options.storage, cache_, task_queue_,
                                      policy ? &policy->settings : nullptr, is_pruned);
   };
   std::shared_ptr<Dataset> dataset = open_dataset({});

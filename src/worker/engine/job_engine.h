@@ -10,6 +10,7 @@
 #include "blocks/block_directory.h"
 #include "common/bytes.h"
 #include "common/worker_identity.h"
+#include "input/io/input_storage.h"
 
 namespace exactsplit {
 
@@ -33,7 +34,7 @@ struct EngineOptions {
   uint64_t memory_limit = 0;
   uint64_t disk_limit = 0;
   std::filesystem::path cache_directory;
-  std::filesystem::path data_directory;  // Root of local:// paths, or empty.
+  InputStorage storage;
   uint32_t reduction_radix = 32;
   std::chrono::milliseconds failure_timeout{3000};
   BlockOwner block_owner;

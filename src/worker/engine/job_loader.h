@@ -20,6 +20,7 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   [[nodiscard]] const std::string& get_job_id() const { return definition_.get_job_id(); }
   [[nodiscard]] RecoveryStore get_recovery_store() const { return snapshot_loader_.get_recovery_store(); }
   [[nodiscard]] Store& get_store() const { return resources_.services.store; }
+  [[nodiscard]] const InputStorage& get_storage() const { return resources_.options.storage; }
   JobCache& get_cache() { return cache_; }
   JobBlocks& get_blocks() { return blocks_; }
   TaskQueue& get_task_queue() { return task_queue_; }

@@ -49,7 +49,7 @@ OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, Jo
   // After a restore, a job that has written _SUCCESS has a new host or a later epoch.
   const bool may_be_restored = !completion.is_first_run || (completion.plan && completion.plan->get_epoch() > 1);
   outcome = resolve_outcome(
-      loader.get_store(), job_store, *record, std::move(outcome),
+      loader.get_store(), loader.get_storage(), job_store, *record, std::move(outcome),
       [&loader] { return loader.get_definition().load_record(); },
       std::bind_front(&JobLoader::create_inventory, &loader), may_be_restored);
   if (completion.plan && outcome.inventory_digest.empty())

@@ -95,7 +95,8 @@ wire::JobSummary SnapshotLoader::summarize_job(bool is_new_job) {
   // A queued job must not decode its file list for each poll.
   if (summary && inventories.has_inventory(summary->inventory_digest())) return *summary;
   const auto check_digest = [this](const std::string& digest) {
-    check_legacy_inventory(resources_.services.store, resources_.services.job_store, definition_.load_record(), digest);
+    check_legacy_inventory(resources_.services.store, resources_.options.storage, resources_.services.job_store,
+                           definition_.load_record(), digest);
   };
   run_inventory_attempt(is_new_job, [&](FileListMemory& memory) {
     summary = create_summary(inventories.pin_inventory(*definition_.load_record(), *definition_.load_job(), task_queue_,

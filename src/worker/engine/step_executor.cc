@@ -142,7 +142,7 @@ void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
   if (const Dataset* dataset = loader_->get_dataset_loader().find_dataset()) {
     statistics.set_input_bytes_read(dataset->get_read_counters().byte_count);
     statistics.set_input_request_count(dataset->get_read_counters().request_count);
-    statistics.set_is_input_throttled(dataset->is_remote() && get_s3_client().is_throttled());
+    statistics.set_is_input_throttled(dataset->is_remote() && dataset->get_storage().get_s3_client().is_throttled());
   }
 }
 

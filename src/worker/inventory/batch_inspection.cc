@@ -45,14 +45,14 @@ bool are_s3_objects(const std::vector<std::string>& uris) {
 
 // Only its content shows that an object such as Hive's 000000_0 is Parquet. If the first of `uris` is one, this fills
 // `files` from `next_index` on, with threads that reserve no memory for a CSV block. It stops at CSV, which it omits.
-void inspect_parquet_without_suffix(const std::vector<std::string>& uris, const CsvOptions& csv_options,
-                                    TaskRunner& task_runner, size_t thread_count, std::atomic<size_t>& next_index,
-                                    std::vector<InputFile>& files) {
+void inspect_parquet_without_suffix(const InputStorage& storage, const std::vector<std::string>& uris,
+                                    const CsvOptions& csv_options, TaskRunner& task_runner, size_t thread_count,
+                                    std::atomic<size_t>& next_index, std::vector<InputFile>& files) {
   if (uris.size() < 2 || !are_s3_objects(uris) || std::filesystem::path(uris.front()).has_extension()) return;
   const auto try_inspect_object = [&](size_t index) {
     std::optional<InputFile> file;
     // This loop throws once the job has ended.
-    task_runner.run_parallel(1, [&](size_t) { file = try_inspect_parquet_object(uris[index], csv_options); });
+    task_runner.run_parallel(1, [&](size_t) { file = try_inspect_parquet_object(storage, uris[index], csv_options); });
     return file;
   };
   const std::optional<InputFile> first_file = try_inspect_object(0);
@@ -70,10 +70,10 @@ void inspect_parquet_without_suffix(const std::vector<std::string>& uris, const 
 }
 
 // Throws kRefused if one of `uris` has a crashing version.
-void check_crashing_versions(const std::vector<std::string>& uris, const std::filesystem::path& data_directory) {
+void check_crashing_versions(const std::vector<std::string>& uris, const InputStorage& storage) {
   std::vector<std::string> refused_uris;
   for (const std::string& uri : uris) {
-    if (has_crashing_version(uri, data_directory)) refused_uris.push_back(uri);
+    if (has_crashing_version(uri, storage)) refused_uris.push_back(uri);
   }
   if (!refused_uris.empty()) throw_refused("{}", describe_crashing_files(refused_uris));
 }
@@ -127,11 +127,11 @@ void share_inspection(SharedInspection& inspection) {
 
 }  // namespace
 
-bool has_crashing_version(const std::string& uri, const std::filesystem::path& data_directory) {
+bool has_crashing_version(const std::string& uri, const InputStorage& storage) {
   const ReadingScope* scope = ReadingScope::get_current();
   if (scope == nullptr || scope->get_crashing_versions() == nullptr) return false;
   return std::ranges::any_of(*scope->get_crashing_versions(), [&](const auto& entry) {
-    return entry.first == uri && is_same_version(fetch_file_status(uri, data_directory).version, entry.second);
+    return entry.first == uri && is_same_version(fetch_file_status(uri, storage).version, entry.second);
   });
 }
 
@@ -142,39 +142,40 @@ std::string describe_crashing_files(const std::vector<std::string>& uris) {
       uris, kRequestCrashRetention.count());
 }
 
-bool has_listed_version(const std::string& uri, const std::string& version) {
+bool has_listed_version(const InputStorage& storage, const std::string& uri, const std::string& version) {
   try {
-    return is_same_version(fetch_file_status(uri, {}).version, version);
+    return is_same_version(fetch_file_status(uri, storage).version, version);
   } catch (const Error&) {
     return false;
   }
 }
 
 std::vector<InputFile> inspect_batch(const std::vector<std::string>& uris, const ListedStatuses& statuses,
-                                     const CsvOptions& csv_options, const std::filesystem::path& data_directory,
-                                     LocalPin pin) {
-  check_crashing_versions(uris, data_directory);
+                                     const CsvOptions& csv_options, const InputStorage& storage, LocalPin pin) {
+  check_crashing_versions(uris, storage);
   std::vector<InputFile> files(uris.size());
   constexpr size_t kThreadCount = IoTaskRunner::kDefaultThreadCount;
   IoTaskRunner file_runner(kThreadCount, estimate_max_inspection_bytes(uris, statuses), are_s3_objects(uris));
   IoTaskRunner block_runner(kThreadCount, kMaxCsvTaskBytes, are_s3_objects(uris));
   std::atomic<size_t> next_index = 0;
-  inspect_parquet_without_suffix(uris, csv_options, block_runner, kThreadCount, next_index, files);
+  inspect_parquet_without_suffix(storage, uris, csv_options, block_runner, kThreadCount, next_index, files);
   file_runner.run_parallel(uris.size(), [&](size_t index) {
     if (!files[index].uri.empty()) return;
     const std::string& uri = uris[index];
     const auto scope = continue_reading_scope(ReadingScope::get_current(), uri);
     const auto status = statuses.find(uri);
-    files[index] = status != statuses.end() ? inspect_listed_file(uri, status->second, csv_options, block_runner)
-                                            : inspect_file(uri, csv_options, data_directory, block_runner, pin);
+    files[index] = status != statuses.end()
+                       ? inspect_listed_file(storage, uri, status->second, csv_options, block_runner)
+                       : inspect_file(uri, csv_options, storage, block_runner, pin);
   });
   return files;
 }
 
-std::vector<InputFile> inspect_with_peers(const InspectionPool& pool, const nlohmann::json& job_document,
-                                          const CsvOptions& csv_options, const std::vector<std::string>& uris,
-                                          const ListedStatuses& statuses, TaskRunner& task_runner) {
-  check_crashing_versions(uris, {});
+std::vector<InputFile> inspect_with_peers(const InputStorage& storage, const InspectionPool& pool,
+                                          const nlohmann::json& job_document, const CsvOptions& csv_options,
+                                          const std::vector<std::string>& uris, const ListedStatuses& statuses,
+                                          TaskRunner& task_runner) {
+  check_crashing_versions(uris, storage);
   SharedInspection inspection{pool, job_document, uris, statuses};
   const size_t file_count = uris.size();
   // S3 needs more requests in flight than there are cores. A CSV block needs megabytes, unlike most footers.
@@ -200,12 +201,12 @@ std::vector<InputFile> inspect_with_peers(const InspectionPool& pool, const nloh
       const auto scope = continue_reading_scope(ReadingScope::get_current(), uri);
       const auto status = statuses.find(uri);
       inspection.files[index] = status != statuses.end()
-                                    ? inspect_listed_file(uri, status->second, csv_options, block_runner)
-                                    : inspect_file(uri, csv_options, {}, block_runner);
+                                    ? inspect_listed_file(storage, uri, status->second, csv_options, block_runner)
+                                    : inspect_file(uri, csv_options, storage, block_runner);
     });
   };
   std::packaged_task<void()> own_share([&] {
-    inspect_parquet_without_suffix(uris, csv_options, task_runner, request_count, inspection.next_index,
+    inspect_parquet_without_suffix(storage, uris, csv_options, task_runner, request_count, inspection.next_index,
                                    inspection.files);
     file_runner.run_parallel(file_count, [&](size_t) { inspect_missing_file(inspection.next_index++); });
   });

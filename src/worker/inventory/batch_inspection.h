@@ -1,12 +1,12 @@
 #pragma once
 
-#include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
 #include "common/task_runner.h"
 #include "input/inspection/file_inspection.h"
+#include "input/io/input_storage.h"
 #include "input/listing/file_listing.h"
 #include "worker/inventory/inspection_transport.h"
 
@@ -15,22 +15,22 @@
 namespace exactsplit {
 
 // Returns whether `uri` still has a version that the calling thread's scope names as crashing.
-bool has_crashing_version(const std::string& uri, const std::filesystem::path& data_directory);
+bool has_crashing_version(const std::string& uri, const InputStorage& storage);
 std::string describe_crashing_files(const std::vector<std::string>& uris);
 
 // Returns whether this worker has `version` of the plain path `uri`, and may read it.
-bool has_listed_version(const std::string& uri, const std::string& version);
+bool has_listed_version(const InputStorage& storage, const std::string& uri, const std::string& version);
 
 // Inspects `uris` on temporary threads of this worker, and returns the results in the same order.
 std::vector<InputFile> inspect_batch(const std::vector<std::string>& uris, const ListedStatuses& statuses,
-                                     const CsvOptions& csv_options, const std::filesystem::path& data_directory,
-                                     LocalPin pin);
+                                     const CsvOptions& csv_options, const InputStorage& storage, LocalPin pin);
 
 // The same for plain paths and S3 objects, on `task_runner`. Shares a slow inspection with other workers, and repeats
 // the share of any that fails or is late.
-std::vector<InputFile> inspect_with_peers(const InspectionPool& pool, const nlohmann::json& job_document,
-                                          const CsvOptions& csv_options, const std::vector<std::string>& uris,
-                                          const ListedStatuses& statuses, TaskRunner& task_runner);
+std::vector<InputFile> inspect_with_peers(const InputStorage& storage, const InspectionPool& pool,
+                                          const nlohmann::json& job_document, const CsvOptions& csv_options,
+                                          const std::vector<std::string>& uris, const ListedStatuses& statuses,
+                                          TaskRunner& task_runner);
 
 // Returns those of the plain paths `uris` whose listed version some other worker has, in any order.
 std::vector<InputFile> collect_from_peers(const InspectionPool& pool, const nlohmann::json& job_document,

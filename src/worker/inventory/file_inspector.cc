@@ -49,16 +49,16 @@ std::optional<Inventory> delegate_inventory(const InspectionPool& pool, const st
 }
 
 // Returns the pinned files of `listing`, sorted by URI.
-std::vector<InputFile> pin_listed_files(const InspectionPool& pool, const nlohmann::json& job_document,
-                                        const JobInput& input, const PathListing& listing, TaskRunner& task_runner,
-                                        bool lacks_files) {
+std::vector<InputFile> pin_listed_files(const InputStorage& storage, const InspectionPool& pool,
+                                        const nlohmann::json& job_document, const JobInput& input,
+                                        const PathListing& listing, TaskRunner& task_runner, bool lacks_files) {
   std::vector<std::string> uris;
   std::vector<std::string> absent_uris;
   ListedStatuses statuses;
   listing.visit_files([&](const ListedEntry& file) {
     check_uri_encoding(file.path);
     std::string version = file.status.format_version();
-    (lacks_files && !has_listed_version(file.path, version) ? absent_uris : uris).push_back(file.path);
+    (lacks_files && !has_listed_version(storage, file.path, version) ? absent_uris : uris).push_back(file.path);
     statuses[file.path] = {std::move(version), file.status.size_bytes};
   });
   std::vector<InputFile> files;
@@ -68,7 +68,7 @@ std::vector<InputFile> pin_listed_files(const InspectionPool& pool, const nlohma
     if (std::ranges::binary_search(files, uri, {}, &InputFile::uri)) continue;
     try {
       check_read_permission(uri, {});
-      check_same_version(uri, fetch_file_status(uri, {}).version, statuses.at(uri).version);
+      check_same_version(uri, fetch_file_status(uri, storage).version, statuses.at(uri).version);
     } catch (const Error& error) {
       if (error.get_kind() != ErrorKind::kUnavailable) throw;
       throw_unavailable("{}; no other reachable worker has its listed version", error.what());
@@ -76,7 +76,7 @@ std::vector<InputFile> pin_listed_files(const InspectionPool& pool, const nlohma
     uris.push_back(uri);
   }
   std::ranges::sort(uris);
-  std::ranges::move(inspect_with_peers(pool, job_document, input.csv, uris, statuses, task_runner),
+  std::ranges::move(inspect_with_peers(storage, pool, job_document, input.csv, uris, statuses, task_runner),
                     std::back_inserter(files));
   std::ranges::sort(files, {}, &InputFile::uri);
   return files;
@@ -142,30 +142,30 @@ Inventory FileInspector::build_viewed_inventory(const nlohmann::json& job_docume
 Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document, const PathListing* listing,
                                              TaskRunner& task_runner, FileListMemory& memory, bool lacks_files) const {
   const JobInput input = parse_job(job_document).input;
-  if (std::optional<Inventory> inventory = find_table_inventory(input, memory)) return std::move(*inventory);
+  if (std::optional<Inventory> inventory = find_table_inventory(storage_, input, memory)) return std::move(*inventory);
   std::vector<std::string> remote_paths = input.paths;
   std::erase_if(remote_paths, [](const std::string& path) { return is_plain_path(path) || is_local_uri(path); });
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {
-    return inspect_with_peers(pool_, job_document, input.csv, uris, statuses, task_runner);
+    return inspect_with_peers(storage_, pool_, job_document, input.csv, uris, statuses, task_runner);
   };
   std::vector<InputFile> files;
   if (!remote_paths.empty())
-    files = pin_input_snapshot(remote_paths, {}, input.reader_version, pin_files, {.memory = &memory});
+    files = pin_input_snapshot(remote_paths, storage_, input.reader_version, pin_files, {.memory = &memory});
   if (listing != nullptr) {
     uint64_t size_bytes = estimate_file_list_memory(files);
     listing->visit_files([&](const ListedEntry& file) { size_bytes += estimate_file_memory(file.path); });
     memory.reserve_bytes(size_bytes);
     // Plain paths precede all URIs.
-    std::vector<InputFile> remote_files =
-        std::exchange(files, pin_listed_files(pool_, job_document, input, *listing, task_runner, lacks_files));
+    std::vector<InputFile> remote_files = std::exchange(
+        files, pin_listed_files(storage_, pool_, job_document, input, *listing, task_runner, lacks_files));
     std::ranges::move(remote_files, std::back_inserter(files));
   }
-  check_table_file_list(files, input, memory);
-  std::vector<std::string> column_order = read_column_order(files, input);
+  check_table_file_list(storage_, files, input, memory);
+  std::vector<std::string> column_order = read_column_order(storage_, files, input);
   std::vector<std::string> unreachable_addresses;
   if (std::ranges::any_of(input.paths, is_local_uri))
-    unreachable_addresses = collect_local_files(pool_, job_document, input, files, memory);
-  check_no_duplicates(files, input.reader_version, task_runner);
+    unreachable_addresses = collect_local_files(storage_, pool_, job_document, input, files, memory);
+  check_no_duplicates(storage_, files, input.reader_version, task_runner);
   try {
     return assemble_inventory(std::move(files), input, std::move(column_order));
   } catch (const Error& error) {

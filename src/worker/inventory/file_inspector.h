@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
@@ -9,6 +8,7 @@
 #include "common/task_runner.h"
 #include "input/inventory/file_list_memory.h"
 #include "input/inventory/inventory.h"
+#include "input/io/input_storage.h"
 #include "input/listing/path_viewer.h"
 #include "worker/inventory/inspection_transport.h"
 
@@ -19,12 +19,14 @@ namespace exactsplit {
 class FileInspector {
  public:
   // `worker_directory` must outlive the inspector.
-  FileInspector(WorkerDirectory& worker_directory, PeerClient peer_client, std::filesystem::path data_directory)
-      : pool_(worker_directory, std::move(peer_client)), data_directory_(std::move(data_directory)) {}
+  FileInspector(WorkerDirectory& worker_directory, PeerClient peer_client, InputStorage storage)
+      : pool_(worker_directory, std::move(peer_client)), storage_(std::move(storage)) {}
 
   // Adds the routes of inspection_requests.h. The inspector must outlive the serving of requests.
   void add_routes(
       HttpServer& server, const FileListMemoryFactory& create_memory = [] { return FileListMemory(); }) const;
+
+  [[nodiscard]] const InputStorage& get_storage() const { return storage_; }
 
   // Calls view_plain_paths with this worker as the viewer.
   [[nodiscard]] PathView view_paths(const JobInput& input, FileListMemory& memory) const;
@@ -54,7 +56,7 @@ class FileInspector {
   [[nodiscard]] std::chrono::milliseconds get_stall_timeout() const;
 
   const InspectionPool pool_;
-  const std::filesystem::path data_directory_;
+  const InputStorage storage_;
 };
 
 }  // namespace exactsplit

@@ -10,9 +10,9 @@
 namespace exactsplit {
 namespace {
 
-bool may_read_file(const std::string& uri, const std::filesystem::path& data_directory) {
+bool may_read_file(const std::string& uri, const InputStorage& storage) {
   try {
-    check_read_permission(uri, data_directory);
+    check_read_permission(uri, storage);
   } catch (const Error& error) {
     if (error.get_cause() != ErrorCause::kAccessDenied) throw;
     return false;
@@ -22,23 +22,22 @@ bool may_read_file(const std::string& uri, const std::filesystem::path& data_dir
 
 }  // namespace
 
-std::set<std::string> list_literal_paths(const JobInput& input, const std::filesystem::path& data_directory) {
+std::set<std::string> list_literal_paths(const JobInput& input, const InputStorage& storage) {
   std::set<std::string> paths;
-  if (data_directory.empty()) return paths;
+  if (storage.data_directory.empty()) return paths;
   for (const std::string& path : input.paths) {
     const FileOperationScope scope(path);
     std::error_code error;  // The listing reports it.
     if (is_local_uri(path) && has_wildcard(path) &&
-        std::filesystem::exists(resolve_file_path(path, data_directory), error))
+        std::filesystem::exists(resolve_file_path(path, storage.data_directory), error))
       paths.insert(path);
   }
   return paths;
 }
 
-HeldFiles inspect_held_files(const HeldFilesRequest& request, const std::filesystem::path& data_directory,
-                             FileListMemory& memory) {
+HeldFiles inspect_held_files(const HeldFilesRequest& request, const InputStorage& storage, FileListMemory& memory) {
   const JobInput input = parse_job(request.job).input;
-  const std::set<std::string> present_paths = list_literal_paths(input, data_directory);
+  const std::set<std::string> present_paths = list_literal_paths(input, storage);
   std::vector<std::string> paths = input.paths;
   std::erase_if(paths, [&](const std::string& path) {
     return !is_local_uri(path) || (request.literal_paths.contains(path) && !present_paths.contains(path));
@@ -49,9 +48,9 @@ HeldFiles inspect_held_files(const HeldFilesRequest& request, const std::filesys
       return true;
     if (request.defers_staged_files && may_be_staged(uri)) {
       held.deferred_uris.insert(uri);
-    } else if (!may_read_file(uri, data_directory)) {
+    } else if (!may_read_file(uri, storage)) {
       held.denied_uris.insert(uri);
-    } else if (has_crashing_version(uri, data_directory)) {
+    } else if (has_crashing_version(uri, storage)) {
       held.crashing_uris.insert(uri);
     } else {
       return false;
@@ -59,9 +58,9 @@ HeldFiles inspect_held_files(const HeldFilesRequest& request, const std::filesys
     return true;
   };
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {
-    return inspect_batch(uris, statuses, input.csv, data_directory, get_default_pin(input));
+    return inspect_batch(uris, statuses, input.csv, storage, get_default_pin(input));
   };
-  held.inspected.files = pin_input_snapshot(paths, data_directory, input.reader_version, pin_files,
+  held.inspected.files = pin_input_snapshot(paths, storage, input.reader_version, pin_files,
                                             {.memory = &memory, .denial_message = &held.listing_denial}, is_omitted);
   return held;
 }

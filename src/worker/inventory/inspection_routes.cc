@@ -28,7 +28,7 @@ JobInput list_compared_paths(ByteView encoded_listing) {
   return input;
 }
 
-InspectedFiles inspect_requested_files(const InspectFilesRequest& request, const std::filesystem::path& data_directory,
+InspectedFiles inspect_requested_files(const InspectFilesRequest& request, const InputStorage& storage,
                                        FileListMemory& memory) {
   memory.reserve_bytes(
       std::transform_reduce(request.uris.begin(), request.uris.end(), uint64_t{0}, std::plus(), estimate_file_memory));
@@ -37,12 +37,12 @@ InspectedFiles inspect_requested_files(const InspectFilesRequest& request, const
   for (size_t index = 0; index < request.uris.size(); ++index) {
     const std::string& uri = request.uris[index];
     if (index < request.versions.size()) {
-      if (!has_listed_version(uri, request.versions[index])) continue;
+      if (!has_listed_version(storage, uri, request.versions[index])) continue;
       statuses[uri] = {.version = request.versions[index], .size_bytes = UINT64_MAX};
     }
     uris.push_back(uri);
   }
-  return {inspect_batch(uris, statuses, parse_job(request.job).input.csv, data_directory, LocalPin::kContent)};
+  return {inspect_batch(uris, statuses, parse_job(request.job).input.csv, storage, LocalPin::kContent)};
 }
 
 }  // namespace
@@ -80,7 +80,7 @@ void FileInspector::add_routes(HttpServer& server, const FileListMemoryFactory& 
   add_request_route<InspectFilesRequest>(
       server, create_memory,
       [this](const InspectFilesRequest& request, FileListMemory& memory) {
-        return inspect_requested_files(request, data_directory_, memory);
+        return inspect_requested_files(request, storage_, memory);
       },
       [this](const InspectFilesRequest& request) {
         return find_blocked_error(request.is_optional ? pool_.get_failure_timeout() : get_stall_timeout(), [&] {
@@ -90,13 +90,13 @@ void FileInspector::add_routes(HttpServer& server, const FileListMemoryFactory& 
   add_request_route<LiteralPathsRequest>(
       server, create_memory,
       [this](const LiteralPathsRequest& request, FileListMemory& /*memory*/) {
-        return list_literal_paths(parse_job(request.job).input, data_directory_);
+        return list_literal_paths(parse_job(request.job).input, storage_);
       },
       find_blocked_path_error);
   add_request_route<HeldFilesRequest>(
       server, create_memory,
       [this](const HeldFilesRequest& request, FileListMemory& memory) {
-        return inspect_held_files(request, data_directory_, memory);
+        return inspect_held_files(request, storage_, memory);
       },
       find_blocked_path_error);
 }

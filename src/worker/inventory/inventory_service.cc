@@ -135,7 +135,7 @@ std::shared_ptr<const Inventory> InventoryService::pin_inventory(
 std::shared_ptr<const Inventory> InventoryService::create_job_inventory(const JobRecord& record,
                                                                         TaskRunner& task_runner,
                                                                         FileListMemory& memory) {
-  const auto activity = std::make_shared<InventoryActivity>(task_runner);
+  const auto activity = std::make_shared<InventoryActivity>(task_runner, file_inspector_.get_storage().s3_client);
   {
     const std::scoped_lock lock(activity_mutex_);
     std::erase_if(activities_by_job_, [](const auto& entry) { return entry.second.expired(); });

@@ -49,9 +49,9 @@ uint64_t estimate_collected_memory(const std::vector<InputFile>& files) {
 
 class LocalFileCollector {
  public:
-  LocalFileCollector(const InspectionPool& pool, const nlohmann::json& job_document, const JobInput& input,
-                     std::vector<InputFile>& files)
-      : pool_(pool), job_document_(job_document), input_(input), files_(files) {}
+  LocalFileCollector(const InputStorage& storage, const InspectionPool& pool, const nlohmann::json& job_document,
+                     const JobInput& input, std::vector<InputFile>& files)
+      : storage_(storage), pool_(pool), job_document_(job_document), input_(input), files_(files) {}
 
   std::vector<std::string> collect_files(FileListMemory& memory) {
     HeldFilesRequest request{.job = job_document_,
@@ -186,7 +186,7 @@ class LocalFileCollector {
 
   void hash_possible_replicas() {
     std::vector<std::vector<size_t>> indices_by_holder(workers_.size());
-    for (const size_t index : select_files_to_hash(files_, input_.reader_version))
+    for (const size_t index : select_files_to_hash(storage_, files_, input_.reader_version))
       indices_by_holder[holder_indices_[index]].push_back(index);
     task_runner_.run_parallel(workers_.size(), [&](size_t holder_index) {
       const std::vector<size_t>& indices = indices_by_holder[holder_index];
@@ -230,6 +230,7 @@ class LocalFileCollector {
       throw_refusal(fmt::format("cannot list input path {}: no worker has data files there", quote_text(*path)));
   }
 
+  const InputStorage& storage_;
   const InspectionPool& pool_;
   const nlohmann::json& job_document_;
   const JobInput& input_;
@@ -248,10 +249,10 @@ class LocalFileCollector {
 
 }  // namespace
 
-std::vector<std::string> collect_local_files(const InspectionPool& pool, const nlohmann::json& job_document,
-                                             const JobInput& input, std::vector<InputFile>& files,
-                                             FileListMemory& memory) {
-  return LocalFileCollector(pool, job_document, input, files).collect_files(memory);
+std::vector<std::string> collect_local_files(const InputStorage& storage, const InspectionPool& pool,
+                                             const nlohmann::json& job_document, const JobInput& input,
+                                             std::vector<InputFile>& files, FileListMemory& memory) {
+  return LocalFileCollector(storage, pool, job_document, input, files).collect_files(memory);
 }
 
 void throw_unreachable_holders(std::string_view refusal, const std::vector<std::string>& addresses) {

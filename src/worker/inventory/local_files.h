@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "input/inventory/file_list_memory.h"
+#include "input/io/input_storage.h"
 #include "model/job.h"
 #include "worker/inventory/inspection_transport.h"
 
@@ -14,9 +15,9 @@ namespace exactsplit {
 // Appends every reachable worker's local:// files to `files`, and returns the addresses of the other workers. Files
 // that may be replicas are inspected again, and pinned by content. Throws kRefused for a file that no holder can
 // inspect or a path that no worker has, and instead calls throw_unreachable_holders if another worker might.
-std::vector<std::string> collect_local_files(const InspectionPool& pool, const nlohmann::json& job_document,
-                                             const JobInput& input, std::vector<InputFile>& files,
-                                             FileListMemory& memory);
+std::vector<std::string> collect_local_files(const InputStorage& storage, const InspectionPool& pool,
+                                             const nlohmann::json& job_document, const JobInput& input,
+                                             std::vector<InputFile>& files, FileListMemory& memory);
 
 // Throws kUnavailable.
 [[noreturn]] void throw_unreachable_holders(std::string_view refusal, const std::vector<std::string>& addresses);

@@ -64,14 +64,14 @@ class Worker {
         object_relay_(*store_, peer_client_, options_.memory_limit / kServiceCacheDivisor, options_.memory_limit),
         job_store_(*store_, object_relay_, pool_id_, options_.memory_limit),
         worker_directory_(*store_, pool_id_, options_.identity),
-        file_inspector_(worker_directory_, peer_client_, options_.data_directory),
+        file_inspector_(worker_directory_, peer_client_, options_.storage),
         inventory_service_(*store_, job_store_, object_relay_, file_inspector_,
                            options_.memory_limit / kServiceCacheDivisor) {
     configure_heap(options_.memory_limit);
     set_record_cache_directory(options_.cache_directory);
     configure_logging(options.log_level, options_.identity.api_address);
     record_data_directory(*store_, data_directory_record_);
-    if (!options_.data_directory.empty()) data_directory_recorder_.start(kDataDirectoryRecordInterval);
+    if (!options_.storage.data_directory.empty()) data_directory_recorder_.start(kDataDirectoryRecordInterval);
     worker_directory_.acquire_lease();
     const EngineServices services{*store_,    job_store_,  worker_directory_, object_relay_, inventory_service_,
                                   transport_, peer_client_};
@@ -149,12 +149,13 @@ class Worker {
   LeaseMonitor lease_monitor_{worker_directory_, std::bind_front(&Worker::probe_worker, this)};
   const FileInspector file_inspector_;
   InventoryService inventory_service_;
-  const nlohmann::json data_directory_record_ = describe_data_directory(options_.identity, options_.data_directory);
+  const nlohmann::json data_directory_record_ =
+      describe_data_directory(options_.identity, options_.storage.data_directory);
   PeriodicTask data_directory_recorder_{"record the data directory", [this] {
                                           record_data_directory(*store_, data_directory_record_);
                                           return kDataDirectoryRecordInterval;
                                         }};
-  DigestRecorder digest_recorder_{*store_, options_.data_directory, options_.memory_limit / kServiceCacheDivisor};
+  DigestRecorder digest_recorder_{*store_, options_.storage, options_.memory_limit / kServiceCacheDivisor};
   std::unique_ptr<JobEngine> engine_;
   std::unique_ptr<ApiContext> api_;
   std::unique_ptr<Replicator> replicator_;

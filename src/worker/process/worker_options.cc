@@ -5,6 +5,7 @@
 #include "cache/memory_limit.h"
 #include "common/hash.h"
 #include "net/address.h"
+#include "store/s3_client.h"
 #include "store/store.h"
 #include "worker/process/machine_resources.h"
 #include "worker/runtime/log.h"
@@ -88,9 +89,11 @@ EngineOptions resolve_options(const WorkerOptions& options, const std::string& c
       .cache_directory = options.cache_directory.empty() ? get_default_cache_directory() : options.cache_directory,
       .reduction_radix = options.reduction_radix,
       .failure_timeout = options.failure_timeout};
-  if (!options.data_directory.empty()) resolved.data_directory = std::filesystem::absolute(options.data_directory);
+  resolved.storage.s3_client = create_input_s3_client();
+  if (!options.data_directory.empty())
+    resolved.storage.data_directory = std::filesystem::absolute(options.data_directory);
   resolved.block_owner = {resolved.cache_directory, cluster_id, normalize_store_uri(options.store_uri),
-                          resolved.data_directory, resolved.identity.api_address};
+                          resolved.storage.data_directory, resolved.identity.api_address};
   resolved.disk_limit = options.disk_limit ? *options.disk_limit : get_default_disk_limit(resolved.block_owner);
   const uint64_t machine_bytes = get_default_memory_limit();
   resolved.is_temporary = options.parent_pid != 0;

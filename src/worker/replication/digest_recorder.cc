@@ -52,12 +52,12 @@ Digests load_digests(Store& store, const std::string& key) {
 }
 
 // Shares no lock with a job, which would otherwise wait for a thread of the lowest priority.
-std::optional<std::string> try_hash_copy(const PinnedVersion& file, const std::filesystem::path& data_directory,
+std::optional<std::string> try_hash_copy(const PinnedVersion& file, const InputStorage& storage,
                                          const std::stop_token& stop_token) {
   try {
-    const FileStatus status = fetch_file_status(file.uri, data_directory);
+    const FileStatus status = fetch_file_status(file.uri, storage);
     if (!file.version.starts_with(status.version + ',')) return std::nullopt;
-    const std::unique_ptr<FileReader> reader = open_file(file.uri, status, data_directory);
+    const std::unique_ptr<FileReader> reader = open_file(file.uri, status, storage);
     ContentHasher hasher;
     reader->run_with_version_check([&] {
       read_sequentially(*reader, [&](ByteView part) {
@@ -73,8 +73,8 @@ std::optional<std::string> try_hash_copy(const PinnedVersion& file, const std::f
 
 }  // namespace
 
-DigestRecorder::DigestRecorder(Store& store, std::filesystem::path data_directory, uint64_t cache_bytes)
-    : store_(store), data_directory_(std::move(data_directory)), cache_bytes_(cache_bytes) {
+DigestRecorder::DigestRecorder(Store& store, InputStorage storage, uint64_t cache_bytes)
+    : store_(store), storage_(std::move(storage)), cache_bytes_(cache_bytes) {
   set_recorded_digest_finder(std::bind_front(&DigestRecorder::find_digest, this));
 }
 
@@ -123,7 +123,7 @@ void DigestRecorder::record_digests(const std::vector<PinnedVersion>& files, con
   for (const PinnedVersion& file : files) {
     if (stop_token.stop_requested()) break;
     if (find_digest(file.uri, file.version)) continue;
-    const std::optional<std::string> digest = try_hash_copy(file, data_directory_, stop_token);
+    const std::optional<std::string> digest = try_hash_copy(file, storage_, stop_token);
     if (!digest) continue;
     Digests& digests = digests_by_prefix[format_key_prefix(file.version)];
     digests[format_entry_name(file.uri, file.version)] = *digest;

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <condition_variable>
-#include <filesystem>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -11,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "input/io/input_storage.h"
 #include "worker/inventory/inspection_requests.h"
 #include "worker/inventory/inspection_transport.h"
 
@@ -23,7 +23,7 @@ class Store;
 class DigestRecorder {
  public:
   // `store` must outlive the object.
-  DigestRecorder(Store& store, std::filesystem::path data_directory, uint64_t cache_bytes);
+  DigestRecorder(Store& store, InputStorage storage, uint64_t cache_bytes);
   ~DigestRecorder();
 
   // Adds the route of RecordDigestsRequest. The recorder must outlive the serving of requests.
@@ -39,7 +39,7 @@ class DigestRecorder {
   void process_queue(const std::stop_token& stop_token);
 
   Store& store_;
-  const std::filesystem::path data_directory_;
+  const InputStorage storage_;
   const uint64_t cache_bytes_;
 
   std::mutex cache_mutex_;  // Guards the next three members. Not held during I/O.

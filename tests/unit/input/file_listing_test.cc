@@ -15,7 +15,7 @@ TEST_F(FileListingTest, RecursesThroughLinksAndSkipsHiddenNames) {
   fs::create_directory_symlink("_other", get_path("link"));
   EXPECT_EQ(list_input_files({get_path("a/../")}, {}),
             (Texts{get_path("a/c.csv"), get_path("b.csv"), get_path("link/d.csv")}));
-  EXPECT_EQ(list_input_files({"local://./a//", "local://absent"}, directory_.get_path()), Texts{"local://a/c.csv"});
+  EXPECT_EQ(list_input_files({"local://./a//", "local://absent"}, storage_), Texts{"local://a/c.csv"});
 }
 
 TEST_F(FileListingTest, RefusesInvalidPaths) {
@@ -34,7 +34,7 @@ TEST_F(FileListingTest, RefusesInvalidPaths) {
       {{"local://a/../../b"}, "\"..\" component"},
       {{"unknown://a.csv"}, "unknown scheme"}};
   for (const auto& [paths, message] : cases)
-    EXPECT_THAT([&] { list_input_files(paths, directory_.get_path()); }, is_refused(message));
+    EXPECT_THAT([&] { list_input_files(paths, storage_); }, is_refused(message));
 }
 
 TEST_F(FileListingTest, RefusesLinkToDirectoryInsideTableButAllowsLinksToItsFiles) {
@@ -54,7 +54,7 @@ class SchemeListingTest : public InputTest, public testing::WithParamInterface<s
     if (GetParam() == "s3") start_minio_server();
     for (const std::string& name : names) {
       if (GetParam() == "s3") {
-        get_s3_client().put_object(parse_s3_uri(get_root() + name), content);
+        get_test_s3_client()->put_object(parse_s3_uri(get_root() + name), content);
       } else {
         write_file(name, content);
       }
@@ -63,7 +63,7 @@ class SchemeListingTest : public InputTest, public testing::WithParamInterface<s
 
   Texts list_names(Texts paths, uint32_t reader_version = kLatestReaderVersion) const {
     for (std::string& path : paths) path.insert(0, get_root());
-    Texts names = list_input_files(paths, directory_.get_path(), reader_version);
+    Texts names = list_input_files(paths, storage_, reader_version);
     for (std::string& name : names) name.erase(0, get_root().size());
     return names;
   }
@@ -275,17 +275,18 @@ TEST_P(SchemeListingTest, ExpandsWildcardsUnlessThePathExists) {
 
 TEST(S3ListingTest, RefusesObjectThatIsAlsoReachedThroughRepeatedSlash) {
   start_minio_server();
-  get_s3_client().put_object({kTestBucket, "twice/a"}, "content");
+  get_test_s3_client()->put_object({kTestBucket, "twice/a"}, "content");
   const Texts paths = {"s3://test-bucket/twice", "s3://test-bucket/twice//a"};
-  EXPECT_THAT([&] { list_input_files(paths, {}, 2); }, is_refused("reached twice"));
-  EXPECT_THAT([&] { list_input_files(paths, {}); }, is_refused("twice//"));
+  EXPECT_THAT([&] { list_input_files(paths, {.s3_client = get_test_s3_client()}, 2); }, is_refused("reached twice"));
+  EXPECT_THAT([&] { list_input_files(paths, {.s3_client = get_test_s3_client()}); }, is_refused("twice//"));
 }
 
 TEST(S3ListingTest, SkipsDirectoryPlaceholders) {
   start_minio_server();
-  for (const char* key : {"emr/day=1_$folder$", "emr/day=2/"}) get_s3_client().put_object({kTestBucket, key}, "");
-  get_s3_client().put_object({kTestBucket, "emr/day=1/a"}, "content");
-  EXPECT_EQ(list_input_files({"s3://test-bucket/emr"}, {}), Texts{"s3://test-bucket/emr/day=1/a"});
+  for (const char* key : {"emr/day=1_$folder$", "emr/day=2/"}) get_test_s3_client()->put_object({kTestBucket, key}, "");
+  get_test_s3_client()->put_object({kTestBucket, "emr/day=1/a"}, "content");
+  EXPECT_EQ(list_input_files({"s3://test-bucket/emr"}, {.s3_client = get_test_s3_client()}),
+            Texts{"s3://test-bucket/emr/day=1/a"});
 }
 
 }  // namespace

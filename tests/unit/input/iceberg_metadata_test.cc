@@ -134,11 +134,11 @@ TEST(IcebergFilesTest, MovesOnlyPathsUnderRecordedLocation) {
   };
   for (const auto& [location, uri, path, expected] : cases) {
     const IcebergMetadata metadata = create_metadata(json::array({create_patch("add", "/location", location)}), uri);
-    EXPECT_EQ(IcebergFiles(uri, {}, metadata).resolve_path(path), expected);
+    EXPECT_EQ(IcebergFiles({}, uri, {}, metadata).resolve_path(path), expected);
   }
   const IcebergMetadata metadata = create_metadata(
       json::array({create_patch("add", "/properties", {{"write.metadata.path", "/m/metadata"}})}), "/m/metadata/v1");
-  EXPECT_EQ(IcebergFiles("/m", {}, metadata).resolve_path("/t/0"), "/t/0");
+  EXPECT_EQ(IcebergFiles({}, "/m", {}, metadata).resolve_path("/t/0"), "/t/0");
 }
 
 }  // namespace

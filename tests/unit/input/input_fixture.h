@@ -10,6 +10,7 @@
 #include "input/dataset.h"
 #include "input/inspection/file_inspection.h"
 #include "unit/error_matcher.h"
+#include "unit/store/minio_server.h"
 #include "unit/temporary_directory.h"
 
 namespace exactsplit {
@@ -83,16 +84,17 @@ class InputTest : public testing::Test {
     std::ofstream(get_path(name), std::ios::binary) << content;
   }
 
-  Inventory pin_input() { return build_inventory(job_.input, directory_.get_path(), runner_); }
+  Inventory pin_input() { return build_inventory(job_.input, storage_, runner_); }
 
   Dataset open_dataset(const Inventory& inventory) {
-    return {std::make_shared<Inventory>(decode_inventory(encode_inventory(inventory))), job_, directory_.get_path(),
-            job_cache_, runner_};
+    return {std::make_shared<Inventory>(decode_inventory(encode_inventory(inventory))), job_, storage_, job_cache_,
+            runner_};
   }
 
   Dataset open_dataset() { return open_dataset(pin_input()); }
 
   TemporaryDirectory directory_;
+  InputStorage storage_{directory_.get_path(), get_test_s3_client()};
   Job job_;
   FourThreadRunner runner_;
   Cache cache_{{.memory_bytes = uint64_t{256} << 20}};

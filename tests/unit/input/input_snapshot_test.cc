@@ -33,13 +33,13 @@ class InputSnapshotTest : public InputTest, public testing::WithParamInterface<b
       std::vector<InputFile> files;
       for (const std::string& uri : uris) {
         if (files.size() == file_index) change(attempt++);
-        files.push_back(inspect_file(uri, {}, directory_.get_path(), runner_));
+        files.push_back(inspect_file(uri, {}, storage_, runner_));
       }
       return files;
     };
     const Texts paths = {GetParam() ? "local://input" : get_path("input").string()};
     uint64_t row_count = 0;
-    for (const InputFile& file : pin_input_snapshot(paths, directory_.get_path(), kLatestReaderVersion, pin_files))
+    for (const InputFile& file : pin_input_snapshot(paths, storage_, kLatestReaderVersion, pin_files))
       row_count += file.row_count;
     return row_count;
   }

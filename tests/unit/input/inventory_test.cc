@@ -142,7 +142,7 @@ TEST_F(DatasetTest, KeepsIdentityOfLocalFileUntilItChanges) {
 TEST_F(DatasetTest, ReadsS3ObjectsAndRefusesAReplacedOne) {
   start_minio_server();
   const auto put_object = [](const std::string& key, ByteView content) {
-    get_s3_client().put_object({kTestBucket, key}, content);
+    get_test_s3_client()->put_object({kTestBucket, key}, content);
   };
   put_object("loans/day=1/a.parquet", encode_x("[1, 2]"));
   put_object("loans/day=2/b.csv", "x,y\n3,a\n");
@@ -155,9 +155,9 @@ TEST_F(DatasetTest, ReadsS3ObjectsAndRefusesAReplacedOne) {
   put_object("loans/day=1/a.parquet", encode_x("[1, 9]"));
   EXPECT_THAT([&] { read_numbers(dataset, "x"); }, is_refused("a.parquet\": it changed"));
   EXPECT_THAT([&] { dataset.check_versions({0, 3}); }, is_refused("a.parquet\": it changed"));
-  EXPECT_THAT([] { list_input_files({"s3://test-bucket/loans/", "s3://test-bucket/loans/day=2/b.csv"}, {}); },
+  EXPECT_THAT([&] { list_input_files({"s3://test-bucket/loans/", "s3://test-bucket/loans/day=2/b.csv"}, storage_); },
               is_refused("reached twice"));
-  EXPECT_THAT([] { list_input_files({"s3://test-bucket/loan"}, {}); }, is_refused("no such object or prefix"));
+  EXPECT_THAT([&] { list_input_files({"s3://test-bucket/loan"}, storage_); }, is_refused("no such object or prefix"));
 }
 
 TEST_F(DatasetTest, StreamsAndGathersTheSameSyntheticValues) {

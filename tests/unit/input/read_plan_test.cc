@@ -33,8 +33,8 @@ class ReadPlanTest : public InputTest {
       PARQUET_THROW_NOT_OK(builder.AppendValues(values));
       columns.emplace_back(std::to_string(column), *builder.Finish());
     }
-    get_s3_client().put_object({kTestBucket, "planned.parquet"},
-                               encode_parquet(columns, properties->disable_dictionary()->build()));
+    get_test_s3_client()->put_object({kTestBucket, "planned.parquet"},
+                                     encode_parquet(columns, properties->disable_dictionary()->build()));
   }
 
   static void check_read(const Dataset& dataset, const ColumnRead& read) {

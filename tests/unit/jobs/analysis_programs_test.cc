@@ -71,10 +71,10 @@ TEST(OutputDirectoryTest, RefusesLateWriteAfterAnotherClaimOfThePath) {
   for (const OutputIdentity& next_identity :
        {OutputIdentity{"other", 1, "a", 8}, {"job", 2, "a", 8}, {"job", 1, "b", 8}, {"job", 1, "a", 4}}) {
     const TemporaryDirectory directory;
-    const OutputDirectory first(directory.get_path(), {"job", 1, "a", 8});
+    const OutputDirectory first({}, directory.get_path(), {"job", 1, "a", 8});
     EXPECT_EQ(first.claim_directory(), 8);
     fs::remove_all(directory.get_path());
-    EXPECT_EQ(OutputDirectory(directory.get_path(), next_identity).claim_directory(), next_identity.part_row_count);
+    EXPECT_EQ(OutputDirectory({}, directory.get_path(), next_identity).claim_directory(), next_identity.part_row_count);
     EXPECT_THAT([&] { first.write_part(0, "1"); }, throws_error(ErrorKind::kRefused, "_JOB"));
     EXPECT_FALSE(fs::exists(directory.get_path() / "part-00000000.parquet"));
   }
@@ -82,9 +82,9 @@ TEST(OutputDirectoryTest, RefusesLateWriteAfterAnotherClaimOfThePath) {
 
 TEST(OutputDirectoryTest, CommitsOnlyTheExpectedFilesWithTheirFirstContent) {
   const TemporaryDirectory directory;
-  const OutputDirectory output(directory.get_path(), {"job", 1, "a", 8});
+  const OutputDirectory output({}, directory.get_path(), {"job", 1, "a", 8});
   EXPECT_EQ(output.claim_directory(), 8);
-  EXPECT_EQ(OutputDirectory(directory.get_path(), {"job", 1, "a", 4}).claim_directory(), 8);
+  EXPECT_EQ(OutputDirectory({}, directory.get_path(), {"job", 1, "a", 4}).claim_directory(), 8);
   output.write_part(0, "1");
   EXPECT_THAT([&] { output.write_part(0, "2"); }, throws_error(ErrorKind::kRefused, "other content"));
   EXPECT_THAT([&] { output.check_parts(2); }, throws_error(ErrorKind::kRefused, R"(1.parquet" is missing)"));
@@ -96,7 +96,7 @@ TEST(OutputDirectoryTest, CommitsOnlyTheExpectedFilesWithTheirFirstContent) {
 TEST(OutputDirectoryTest, AddsNoPartToCompleteOutputOfEarlierRelease) {
   const TemporaryDirectory directory;
   replace_file(directory.get_path() / "_JOB", R"({"format":1,"job_id":"job","request_digest":"0"})");
-  const OutputDirectory output(directory.get_path(), {"job", 1, "a", 8});
+  const OutputDirectory output({}, directory.get_path(), {"job", 1, "a", 8});
   EXPECT_EQ(output.claim_directory(), 0);
   output.write_part(0, "1");
   output.write_summary("summary", [] {});

@@ -34,8 +34,8 @@ struct FingerprintWorker {
   Cache cache{{.memory_bytes = uint64_t{64} << 20}};
   JobCache job_cache{cache};
   std::shared_ptr<const Job> job = create_job();
-  Dataset dataset{std::make_shared<Inventory>(build_inventory(job->input, {}, task_runner)), *job, "", job_cache,
-                  task_runner};
+  Dataset dataset{
+      std::make_shared<Inventory>(build_inventory(job->input, {}, task_runner)), *job, {}, job_cache, task_runner};
   JobContext context{.job = job, .dataset = &dataset, .cache = &job_cache, .task_runner = &task_runner};
   std::vector<ManifestColumn> columns;
   std::vector<const ManifestColumn*> column_pointers;

@@ -51,7 +51,8 @@ std::unique_ptr<JobProgram> SimulatedCluster::create_worker_program(JobContext c
   context.cache = job_caches_[worker_index].get();
   job_blocks_[worker_index] = std::make_unique<JobBlocks>(*context.cache);
   context.blocks = job_blocks_[worker_index].get();
-  datasets_[worker_index] = std::make_unique<Dataset>(inventory, *context.job, "", *context.cache, task_runner_);
+  datasets_[worker_index] =
+      std::make_unique<Dataset>(inventory, *context.job, InputStorage(), *context.cache, task_runner_);
   context.dataset = datasets_[worker_index].get();
   return create_program(context);
 }

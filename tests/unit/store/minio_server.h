@@ -14,6 +14,12 @@
 
 namespace exactsplit {
 
+// Returns the test program's client, which is never destroyed. Its first request must follow the server's start.
+inline const std::shared_ptr<S3Client>& get_test_s3_client() {
+  static const auto* const client = new std::shared_ptr(create_input_s3_client());
+  return *client;
+}
+
 constexpr const char* kTestBucket = "test-bucket";
 
 inline void set_s3_test_variables() {
@@ -44,7 +50,7 @@ class MinioServer {
       std::perror("cannot execute minio");
       ::_exit(1);
     }
-    std::ignore = get_s3_client().list_objects({kTestBucket, ""});  // Retries until the server is ready.
+    std::ignore = get_test_s3_client()->list_objects({kTestBucket, ""});  // Retries until the server is ready.
   }
   MinioServer(const MinioServer&) = delete;
   MinioServer& operator=(const MinioServer&) = delete;
@@ -63,7 +69,7 @@ class MinioServer {
   pid_t pid_ = 0;
 };
 
-// Starts the test program's one server, unless it runs already. Call it before the first use of get_s3_client.
+// Starts the test program's one server, unless it runs already.
 inline void start_minio_server() { static const MinioServer server; }
 
 }  // namespace exactsplit

@@ -146,7 +146,7 @@ TEST(OpenStoreTest, RefusesUnknownSchemeAndEmptyLocation) {
 
 TEST(S3ClientTest, ReadsRangeOnlyWhileEtagMatches) {
   start_minio_server();
-  S3Client& client = get_s3_client();
+  S3Client& client = *get_test_s3_client();
   const S3Location location{kTestBucket, "input/year=2026/a b+ü.csv"};
   client.put_object(location, "0123456789");
   const S3ObjectInfo object = client.list_objects({kTestBucket, "input/"}).at(0);
@@ -166,7 +166,7 @@ TEST(S3ClientTest, ReadsRangeOnlyWhileEtagMatches) {
 
 TEST(S3ClientTest, RefusesMissingBucket) {
   start_minio_server();
-  EXPECT_THAT([] { return get_s3_client().get_object({"missing", "key"}); },
+  EXPECT_THAT([] { return get_test_s3_client()->get_object({"missing", "key"}); },
               throws_error(ErrorKind::kRefused, "bucket"));
 }
 

@@ -30,8 +30,9 @@ void reserve_state(FileListMemory& memory, uint64_t size_bytes, uint64_t file_co
   memory.reserve_bytes(size_bytes, size_bytes + file_count * estimate_file_memory(""));
 }
 
-void apply_checkpoint_file(const std::string& uri, LogState& state, FileListMemory& memory) {
-  const std::unique_ptr<FileReader> reader = open_table_file(uri);
+void apply_checkpoint_file(const InputStorage& storage, const std::string& uri, LogState& state,
+                           FileListMemory& memory) {
+  const std::unique_ptr<FileReader> reader = open_table_file(storage, uri);
   if (!reader) throw AbsentFileError(uri);
   uint64_t buffer_bytes = 0;
   const auto reserve_bytes = [&](uint64_t size_bytes) {
@@ -70,14 +71,14 @@ void apply_commit(OpenCommit commit, uint64_t held_bytes, LogState& state, FileL
   state.merge_files(std::move(additions));
 }
 
-void apply_commits(Range versions, LogState& state, FileListMemory& memory) {
+void apply_commits(const InputStorage& storage, Range versions, LogState& state, FileListMemory& memory) {
   IoTaskRunner task_runner;
   for (uint64_t first = versions.begin; first < versions.end; first += task_runner.get_thread_count()) {
     std::vector<OpenCommit> commits(std::min<uint64_t>(task_runner.get_thread_count(), versions.end - first));
     std::atomic<uint64_t> held_bytes = 0;
     task_runner.run_parallel(commits.size(), [&](size_t index) {
       auto& [reader, prefix] = commits[index];
-      reader = open_table_file(get_commit_uri(state.table_uri, first + index));
+      reader = open_table_file(storage, get_commit_uri(state.table_uri, first + index));
       if (!reader) return;
       const uint64_t size_bytes = std::min(kCommitPrefixBytes, reader->get_size());
       reserve_state(memory, state.file_bytes + (held_bytes += size_bytes), state.files.size());
@@ -90,8 +91,8 @@ void apply_commits(Range versions, LogState& state, FileListMemory& memory) {
   }
 }
 
-TableDataFile convert_file(const std::string& table_uri, const DeltaSchema& schema, const std::string& uri,
-                           const AddedFile& added) {
+TableDataFile convert_file(const InputStorage& storage, const std::string& table_uri, const DeltaSchema& schema,
+                           const std::string& uri, const AddedFile& added) {
   TableDataFile file{.uri = uri, .stored_row_count = added.stored_row_count};
   for (const DeltaPartitionColumn& column : schema.partition_columns) {
     const auto value = std::ranges::find_if(added.partition_values, [&](const auto& entry) {
@@ -102,17 +103,19 @@ TableDataFile convert_file(const std::string& table_uri, const DeltaSchema& sche
                                                        : parse_partition_value(schema, column, value->second)});
   }
   if (!added.deletion_vector) return file;
-  std::optional<DeletedRows> deleted_rows = read_deleted_rows(table_uri, *added.deletion_vector);
+  std::optional<DeletedRows> deleted_rows = read_deleted_rows(storage, table_uri, *added.deletion_vector);
   if (!deleted_rows) throw AbsentFileError(added.deletion_vector->find_uri(table_uri).value_or(""));
   file.deleted_rows = std::move(*deleted_rows);
   return file;
 }
 
-TableSnapshot replay_log(const std::string& table_uri, const LogSegment& segment, FileListMemory& memory) {
+TableSnapshot replay_log(const InputStorage& storage, const std::string& table_uri, const LogSegment& segment,
+                         FileListMemory& memory) {
   LogState state{.table_uri = table_uri};
-  for (const std::string& uri : segment.checkpoint_uris) apply_checkpoint_file(uri, state, memory);
-  for (const std::string& uri : std::exchange(state.sidecar_uris, {})) apply_checkpoint_file(uri, state, memory);
-  apply_commits(segment.commit_versions, state, memory);
+  for (const std::string& uri : segment.checkpoint_uris) apply_checkpoint_file(storage, uri, state, memory);
+  for (const std::string& uri : std::exchange(state.sidecar_uris, {}))
+    apply_checkpoint_file(storage, uri, state, memory);
+  apply_commits(storage, segment.commit_versions, state, memory);
   if (state.protocol.is_null() || state.metadata.is_null()) throw_refused("its log has no protocol or no metaData");
   DeltaSchema schema = parse_delta_schema(state.protocol, state.metadata);
   std::vector<std::pair<const std::string*, const AddedFile*>> added_files;
@@ -124,7 +127,7 @@ TableSnapshot replay_log(const std::string& table_uri, const LogSegment& segment
   std::vector<TableDataFile> files(added_files.size());
   std::atomic<uint64_t> size_bytes = state.file_bytes;
   IoTaskRunner().run_parallel(files.size(), [&](size_t index) {
-    files[index] = convert_file(table_uri, schema, *added_files[index].first, *added_files[index].second);
+    files[index] = convert_file(storage, table_uri, schema, *added_files[index].first, *added_files[index].second);
     reserve_state(memory, size_bytes += files[index].deleted_rows.get_memory_bytes(), files.size());
   });
   return {{TableFormat::kDelta, {.version = segment.version}, std::move(schema.columns)},
@@ -134,10 +137,11 @@ TableSnapshot replay_log(const std::string& table_uri, const LogSegment& segment
 
 }  // namespace
 
-TableSnapshot resolve_delta_snapshot(const std::string& uri, const SnapshotSelector& selector, FileListMemory& memory) {
-  const LogSegment segment = select_log_segment(uri, selector);
+TableSnapshot resolve_delta_snapshot(const InputStorage& storage, const std::string& uri,
+                                     const SnapshotSelector& selector, FileListMemory& memory) {
+  const LogSegment segment = select_log_segment(storage, uri, selector);
   try {
-    return replay_log(uri, segment, memory);
+    return replay_log(storage, uri, segment, memory);
   } catch (const AbsentFileError& error) {
     throw_expired_snapshot(uri, {.version = segment.version},
                            fmt::format("its file {} is absent", quote_text(error.uri)));
@@ -149,12 +153,12 @@ TableSnapshot resolve_delta_snapshot(const std::string& uri, const SnapshotSelec
   }
 }
 
-size_t count_coexisting_delta_files(const std::string& uri, uint64_t version, std::set<size_t> live_indices,
-                                    const ListedFiles& listed, FileListMemory& memory) {
+size_t count_coexisting_delta_files(const InputStorage& storage, const std::string& uri, uint64_t version,
+                                    std::set<size_t> live_indices, const ListedFiles& listed, FileListMemory& memory) {
   size_t max_count = live_indices.size();
   // Undoes one commit after the other.
   for (; version > 0 && max_count < listed.count; --version) {
-    const std::unique_ptr<FileReader> reader = open_table_file(get_commit_uri(uri, version));
+    const std::unique_ptr<FileReader> reader = open_table_file(storage, get_commit_uri(uri, version));
     if (!reader) break;
     std::set<size_t> removed_indices;
     const auto undo_action = [&](const nlohmann::json& action) {

@@ -57,14 +57,15 @@ VectorDescriptor parse_vector_descriptor(const JsonField& field) {
   return descriptor;
 }
 
-std::optional<DeletedRows> read_deleted_rows(const std::string& table_uri, const VectorDescriptor& descriptor) {
+std::optional<DeletedRows> read_deleted_rows(const InputStorage& storage, const std::string& table_uri,
+                                             const VectorDescriptor& descriptor) {
   const std::optional<std::string> uri = descriptor.find_uri(table_uri);
   if (!uri) {
     const Bytes padded = decode_z85(descriptor.path_or_content);
     return DeletedRows(
         decode_deletion_vector(ByteView(padded).substr(0, descriptor.size_bytes), descriptor.row_count, table_uri));
   }
-  const std::unique_ptr<FileReader> reader = open_table_file(*uri);
+  const std::unique_ptr<FileReader> reader = open_table_file(storage, *uri);
   if (!reader) return std::nullopt;
   if (descriptor.size_bytes > reader->get_size())
     reader->throw_invalid(

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "input/inventory/deleted_rows.h"
+#include "input/io/input_storage.h"
 
 namespace exactsplit {
 
@@ -28,6 +29,7 @@ struct VectorDescriptor {
 VectorDescriptor parse_vector_descriptor(const JsonField& field);
 
 // Returns nothing if the vector's file is absent. Thread-safe.
-std::optional<DeletedRows> read_deleted_rows(const std::string& table_uri, const VectorDescriptor& descriptor);
+std::optional<DeletedRows> read_deleted_rows(const InputStorage& storage, const std::string& table_uri,
+                                             const VectorDescriptor& descriptor);
 
 }  // namespace exactsplit

@@ -27,8 +27,10 @@ std::string normalize_location(std::string_view path) {
 
 }  // namespace
 
-IcebergFiles::IcebergFiles(std::string table_uri, SnapshotSelector snapshot, const IcebergMetadata& metadata)
-    : table_uri_(std::move(table_uri)),
+IcebergFiles::IcebergFiles(InputStorage storage, std::string table_uri, SnapshotSelector snapshot,
+                           const IcebergMetadata& metadata)
+    : storage_(std::move(storage)),
+      table_uri_(std::move(table_uri)),
       snapshot_(std::move(snapshot)),
       location_(end_with_slash(normalize_location(metadata.get_location()))) {
   const std::string directory = metadata.get_uri().substr(0, metadata.get_uri().rfind('/') + 1);
@@ -55,7 +57,7 @@ std::string IcebergFiles::resolve_path(std::string_view recorded_path) const {
 
 void IcebergFiles::read_file(std::string_view recorded_path, const std::function<void(const FileReader&)>& read) const {
   const std::string uri = resolve_path(recorded_path);
-  const std::unique_ptr<FileReader> reader = open_table_file(uri);
+  const std::unique_ptr<FileReader> reader = open_table_file(storage_, uri);
   if (reader == nullptr) throw_expired_snapshot(table_uri_, snapshot_, fmt::format("{} is absent", quote_text(uri)));
   try {
     read(*reader);

@@ -15,7 +15,7 @@ namespace exactsplit {
 class IcebergFiles {
  public:
   // Errors name `table_uri` and `snapshot`.
-  IcebergFiles(std::string table_uri, SnapshotSelector snapshot, const IcebergMetadata& metadata);
+  IcebergFiles(InputStorage storage, std::string table_uri, SnapshotSelector snapshot, const IcebergMetadata& metadata);
 
   // Returns an absolute path or an s3:// URI. Throws kRefused for another scheme.
   [[nodiscard]] std::string resolve_path(std::string_view recorded_path) const;
@@ -30,6 +30,7 @@ class IcebergFiles {
   [[noreturn]] void throw_invalid(std::string_view reason) const;
 
  private:
+  InputStorage storage_;
   std::string table_uri_;
   SnapshotSelector snapshot_;
   std::string location_;  // As recorded, with a final slash.

@@ -32,11 +32,11 @@ uint64_t estimate_entry_memory(const IcebergEntry& entry) {
 }
 
 // Frees the metadata, which may be far larger than both results.
-std::pair<IcebergScan, IcebergFiles> select_scan(const std::string& uri, const SnapshotSelector& selector,
-                                                 FileListMemory& memory) {
-  const IcebergMetadata metadata = read_iceberg_metadata(uri, memory);
+std::pair<IcebergScan, IcebergFiles> select_scan(const InputStorage& storage, const std::string& uri,
+                                                 const SnapshotSelector& selector, FileListMemory& memory) {
+  const IcebergMetadata metadata = read_iceberg_metadata(storage, uri, memory);
   IcebergScan scan = metadata.select_scan(selector);
-  IcebergFiles files(uri, scan.description.snapshot, metadata);
+  IcebergFiles files(storage, uri, scan.description.snapshot, metadata);
   return {std::move(scan), std::move(files)};
 }
 
@@ -78,9 +78,9 @@ LiveEntries read_live_entries(const IcebergScan& scan, const IcebergFiles& files
 
 }  // namespace
 
-TableSnapshot resolve_iceberg_snapshot(const std::string& uri, const SnapshotSelector& selector,
-                                       FileListMemory& memory) {
-  auto [scan, files] = select_scan(uri, selector, memory);
+TableSnapshot resolve_iceberg_snapshot(const InputStorage& storage, const std::string& uri,
+                                       const SnapshotSelector& selector, FileListMemory& memory) {
+  auto [scan, files] = select_scan(storage, uri, selector, memory);
   auto [data_files, delete_files] = read_live_entries(scan, files, memory);
   if (const auto file = std::ranges::adjacent_find(data_files, {}, &IcebergEntry::path); file != data_files.end()) {
     files.throw_invalid(fmt::format("{} lists the data file {} twice", describe_snapshot(scan.description.snapshot),
@@ -101,14 +101,15 @@ TableSnapshot resolve_iceberg_snapshot(const std::string& uri, const SnapshotSel
   return snapshot;
 }
 
-size_t count_coexisting_iceberg_files(const std::string& uri, const ListedFiles& listed, FileListMemory& memory) {
-  const IcebergMetadata metadata = read_iceberg_metadata(uri, memory);
+size_t count_coexisting_iceberg_files(const InputStorage& storage, const std::string& uri, const ListedFiles& listed,
+                                      FileListMemory& memory) {
+  const IcebergMetadata metadata = read_iceberg_metadata(storage, uri, memory);
   const std::vector<int64_t> ids = metadata.list_snapshot_ids();
   std::map<std::string, size_t> counts_by_manifest;
   size_t max_count = 0;
   for (const int64_t id : std::views::reverse(ids)) {
     const IcebergScan scan = metadata.select_scan({.id = id});
-    const IcebergFiles files(uri, scan.description.snapshot, metadata);
+    const IcebergFiles files(storage, uri, scan.description.snapshot, metadata);
     size_t count = 0;
     for (const IcebergManifest& manifest : list_manifests(scan, files)) {
       const auto [entry, is_new] = counts_by_manifest.emplace(manifest.path, 0);

@@ -3,16 +3,18 @@
 #include <string>
 
 #include "input/inventory/file_list_memory.h"
+#include "input/io/input_storage.h"
 #include "input/tables/table_snapshot.h"
 
 namespace exactsplit {
 
 // The resolver of Iceberg's format versions 1 to 3. `uri` is a table's directory or one of its metadata files. It
 // reserves the metadata file and the live files in `memory` before it holds them.
-TableSnapshot resolve_iceberg_snapshot(const std::string& uri, const SnapshotSelector& selector,
-                                       FileListMemory& memory);
+TableSnapshot resolve_iceberg_snapshot(const InputStorage& storage, const std::string& uri,
+                                       const SnapshotSelector& selector, FileListMemory& memory);
 
 // Returns the greatest number of `listed` files that one retained snapshot has. Reads each manifest at most once.
-size_t count_coexisting_iceberg_files(const std::string& uri, const ListedFiles& listed, FileListMemory& memory);
+size_t count_coexisting_iceberg_files(const InputStorage& storage, const std::string& uri, const ListedFiles& listed,
+                                      FileListMemory& memory);
 
 }  // namespace exactsplit

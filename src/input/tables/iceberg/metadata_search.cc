@@ -52,9 +52,9 @@ MetadataVersion parse_version(std::string_view stem) {
 }
 
 // Returns nothing if the file is absent. The caller has other metadata with `held_bytes` of JSON.
-std::optional<IcebergMetadata> read_metadata_file(const std::string& uri, FileListMemory& memory,
-                                                  uint64_t held_bytes = 0) {
-  const std::unique_ptr<FileReader> reader = open_table_file(uri);
+std::optional<IcebergMetadata> read_metadata_file(const InputStorage& storage, const std::string& uri,
+                                                  FileListMemory& memory, uint64_t held_bytes = 0) {
+  const std::unique_ptr<FileReader> reader = open_table_file(storage, uri);
   if (reader == nullptr) return std::nullopt;
   const auto check_size = [&](uint64_t size) {
     if (size <= kMaxIcebergMetadataBytes) return memory.reserve_bytes(kMemoryPerJsonByte * (held_bytes + size));
@@ -76,12 +76,13 @@ std::optional<IcebergMetadata> read_metadata_file(const std::string& uri, FileLi
 class MetadataSearch {
  public:
   // The hint is read first, so that the listing has its file.
-  explicit MetadataSearch(const std::string& table_uri)
-      : table_uri_(table_uri),
+  MetadataSearch(const InputStorage& storage, const std::string& table_uri)
+      : storage_(storage),
+        table_uri_(table_uri),
         directory_(resolve_table_uri(table_uri, "metadata")),
-        hint_(read_table_file(directory_ + "/version-hint.text").value_or("")) {
+        hint_(read_table_file(storage, directory_ + "/version-hint.text").value_or("")) {
     hint_.erase(hint_.find_last_not_of(" \t\r\n") + 1);
-    for (const DirectoryEntry& entry : list_table_directory(directory_)) {
+    for (const DirectoryEntry& entry : list_table_directory(storage, directory_)) {
       if (entry.name.starts_with('.') || !is_iceberg_metadata_file(entry.name)) continue;
       names_.emplace(parse_version(get_stem(entry.name)), entry.name);
       last_write_time_ = std::max(last_write_time_, Time(std::chrono::milliseconds(entry.modification_time_ms)));
@@ -95,7 +96,7 @@ class MetadataSearch {
 
   [[nodiscard]] IcebergMetadata read_current_file(FileListMemory& memory) const {
     const std::string& name = select_name();
-    std::optional<IcebergMetadata> current = read_metadata_file(directory_ + '/' + name, memory);
+    std::optional<IcebergMetadata> current = read_metadata_file(storage_, directory_ + '/' + name, memory);
     if (!current) throw_unavailable("cannot read table {}: {} was removed", quote_text(table_uri_), quote_text(name));
     // A file that is alone in its version and has a successor is part of a history. Any other may end a later one: of
     // a table that was created again in this directory, for example.
@@ -107,7 +108,7 @@ class MetadataSearch {
       }
       if (!version.number && !hint_.empty()) continue;  // A copy that no writer made.
       const std::optional<IcebergMetadata> other =
-          read_metadata_file(directory_ + '/' + other_name, memory, current->get_json_size());
+          read_metadata_file(storage_, directory_ + '/' + other_name, memory, current->get_json_size());
       if (other && other->get_update_time_ms() > current->get_update_time_ms()) throw_ambiguous(name, other_name);
     }
     return *std::move(current);
@@ -149,6 +150,7 @@ class MetadataSearch {
     return first->second;
   }
 
+  const InputStorage& storage_;
   std::string table_uri_;
   std::string directory_;
   std::string hint_;
@@ -158,15 +160,15 @@ class MetadataSearch {
 
 }  // namespace
 
-IcebergMetadata read_iceberg_metadata(const std::string& uri, FileListMemory& memory) {
+IcebergMetadata read_iceberg_metadata(const InputStorage& storage, const std::string& uri, FileListMemory& memory) {
   if (is_iceberg_metadata_file(uri)) {
-    if (std::optional<IcebergMetadata> metadata = read_metadata_file(uri, memory)) return *std::move(metadata);
+    if (std::optional<IcebergMetadata> metadata = read_metadata_file(storage, uri, memory)) return *std::move(metadata);
     throw_invalid_table(uri,
                         "the metadata file does not exist; use the table's directory or its current metadata file");
   }
   const auto deadline = std::chrono::steady_clock::now() + kWriteTimeout;
   for (auto interval = kWritePollInterval;; interval *= 2) {
-    const MetadataSearch search(uri);
+    const MetadataSearch search(storage, uri);
     try {
       return search.read_current_file(memory);
     } catch (const FileListBusyError&) {
