@@ -12,6 +12,7 @@
 #include "counting/row_segments.h"
 #include "encoding/histogram_view.h"
 #include "encoding/segment_encoding.h"
+#include "encoding/sum_histogram_view.h"
 #include "model/settings.h"
 
 // The interface through which steps add, merge, subtract and serialize histograms without knowing what a cell holds
@@ -46,6 +47,7 @@ using HistogramCells = std::variant<HistogramView<uint32_t>, HistogramView<uint6
 struct DecodedHistogram {
   HistogramCells cells;
   std::span<const uint16_t> original_bins;  // By bin of `cells`. Empty unless bins without rows were omitted.
+  SumHistogramView sums;                    // Of a job with sums, whose `cells` omit no bins.
 };
 
 // One histogram at a time, in memory that is reused so that it stays in the CPU's cache. The encoded arguments must

@@ -129,6 +129,7 @@ const ProgramTraits& get_program_traits(std::string_view kind) {
 
 void validate_request(const std::string& kind, const nlohmann::json& parameters, const Job& job,
                       const Manifest* manifest) {
+  if (job.settings.sums) throw_refused("cannot run the job: amounts and weights are not available yet");
   get_program_kind(kind).validate(parameters, job);
   if (get_program_traits(kind).freezes_columns) check_numeric_types(job);
   if (get_program_traits(kind).grows_policy) check_types_are_used(job.settings);

@@ -139,8 +139,8 @@ nlohmann::json parse_job_document(std::string_view text) {
 Job parse_job(const nlohmann::json& document) {
   const JsonField root(document, kDocumentName);
   root.check_keys({"format", "input", "label", "treatment", "features", "categorical", "max_bins", "manifest",
-                   "payoffs", "min_treatment_rows", "tree", "cutoffs", "missing_values", "types",
-                   "fingerprint_version"});
+                   "payoffs", "min_treatment_rows", "tree", "cutoffs", "missing_values", "types", "fingerprint_version",
+                   "outcome", "weight_column"});
   Job job{.input = parse_input(root.get_member("input")), .settings = parse_job_settings(root)};
   if (!reader_rules::kExactFilterIntegers.applies_to(job.input.reader_version)) {
     for (FilterCondition& condition : job.settings.filter) {

@@ -21,6 +21,17 @@ Json convert_counts_to_json(const ClassCounts& counts, const Settings& settings)
   return convert_counts_to_pairs(counts);
 }
 
+// Strings keep all digits in every JSON reader.
+void write_sums(SumSpan sums, const Settings& settings, Json& document) {
+  if (!settings.sums) return;
+  if (sums.size() != settings.get_treatment_count())
+    throw_internal("cannot encode policy: {} sums, expected {}", sums.size(), settings.get_treatment_count());
+  for (const TreatmentSums& treatment_sums : sums) {
+    Json& texts = document["sums"].emplace_back();
+    for (const auto member : kSumMembers) texts.push_back(fmt::to_string(treatment_sums.*member));
+  }
+}
+
 Json convert_split_to_json(const PolicySplit& split) {
   Json document = convert_rule_to_json(split);
   document["gain"] = format_number(split.gain);
@@ -34,6 +45,7 @@ Json convert_to_json(const PolicyNode& node, const Settings& settings) {
                    {"counts", convert_counts_to_json(node.counts, settings)},
                    {"treatment", settings.treatment.values.at(node.treatment)},
                    {"split", node.split ? convert_split_to_json(*node.split) : Json()}};
+  write_sums(node.sums, settings, document);
   if (node.stratum) document["stratum"] = *node.stratum;
   if (lists_runner_ups(settings, node.id)) document["runner_ups"] = Json::array();
   for (const PolicySplit& split : node.runner_ups) document["runner_ups"].push_back(convert_split_to_json(split));
@@ -49,6 +61,7 @@ Json convert_to_json(const PolicyCutoff& cutoff, const Settings& settings) {
                    {"treatment", cutoff.treatment ? Json(settings.treatment.values.at(*cutoff.treatment)) : Json()},
                    {"counts", convert_counts_to_json(cutoff.counts, settings)},
                    {"value", cutoff.status == CutoffStatus::kInfeasible ? Json() : Json(format_number(cutoff.value))}};
+  write_sums(cutoff.sums, settings, document);
   if (cutoff.stratum) document["stratum"] = *cutoff.stratum;
   return document;
 }

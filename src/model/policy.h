@@ -10,6 +10,7 @@
 #include "common/bytes.h"
 #include "model/class_layout.h"
 #include "model/settings.h"
+#include "model/sums.h"
 
 namespace exactsplit {
 
@@ -26,6 +27,9 @@ struct PolicyNode {
   std::optional<PolicySplit> split;
   std::optional<std::string> stratum;   // Present exactly if the job has strata. Ids start at 1 in each stratum.
   std::vector<PolicySplit> runner_ups;  // Printed only if lists_runner_ups.
+  SumVector sums;
+
+  [[nodiscard]] TotalsView get_totals() const { return {counts, sums}; }
 };
 
 enum class CutoffStatus { kSelected, kEmpty, kInfeasible };
@@ -41,6 +45,9 @@ struct PolicyCutoff {
   ClassCounts counts;                  // Of the selected rows; zeros unless kSelected.
   double value = 0;                    // round_to_double of the exact value; printed as null if kInfeasible.
   std::optional<std::string> stratum;  // Absent if the cutoff was searched over all rows.
+  SumVector sums;                      // Like `counts`.
+
+  [[nodiscard]] TotalsView get_totals() const { return {counts, sums}; }
 };
 
 struct Policy {

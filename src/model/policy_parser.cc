@@ -22,6 +22,42 @@ ClassCounts parse_counts(const JsonField& field, const Settings& settings) {
   return counts;
 }
 
+// Within these limits, a treatment with rows has a mean, and the sums of a node's two children cannot wrap.
+void check_sum_ranges(const JsonField& field, const TreatmentSums& sums, uint64_t row_count) {
+  const auto is_in_range = [&](Int128 sum, Int128 row_minimum, Int128 row_maximum) {
+    return sum >= row_minimum * row_count && sum <= row_maximum * row_count;
+  };
+  constexpr Int128 kMaxAmount = kWeightedAmountLimit - 1;
+  if (row_count < kSummedRowLimit && is_in_range(sums.weight, 1, kWeightLimit) &&
+      is_in_range(sums.squared_weight, 1, Int128{kWeightLimit} * kWeightLimit) &&
+      is_in_range(sums.amount, -kMaxAmount, kMaxAmount) &&
+      is_in_range(sums.cross_product, -kMaxAmount * kWeightLimit, kMaxAmount * kWeightLimit) &&
+      is_in_range(sums.squared_amount, 0, kMaxAmount * kMaxAmount))
+    return;
+  field.throw_unexpected(fmt::format("sums that {} rows can have", row_count));
+}
+
+SumVector parse_sums(const JsonField& record, CountSpan counts, const Settings& settings) {
+  SumVector sums;
+  if (!settings.sums) {
+    if (const auto field = record.find_member("sums")) field->throw_invalid("applies only to amounts and weights");
+    return sums;
+  }
+  const uint32_t treatment_count = settings.get_treatment_count();
+  for (const JsonField& element : record.get_member("sums").list_elements(treatment_count, treatment_count)) {
+    const std::vector<JsonField> texts = element.list_elements(kSumMembers.size(), kSumMembers.size());
+    TreatmentSums treatment_sums;
+    for (size_t index = 0; index < texts.size(); ++index) {
+      const std::optional<Int128> value = parse_integer(texts[index].get_string());
+      if (!value) texts[index].throw_unexpected("the digits of a 128-bit integer");
+      treatment_sums.*kSumMembers[index] = *value;
+    }
+    check_sum_ranges(element, treatment_sums, count_treatment_rows(counts, sums.size()));
+    sums.push_back(treatment_sums);
+  }
+  return sums;
+}
+
 std::optional<Criterion> parse_split_criterion(const JsonField& split, const Settings& settings) {
   if (settings.tree->criterion != Criterion::kAuto) {
     if (const auto field = split.find_member("criterion"))
@@ -50,11 +86,12 @@ std::optional<std::string> parse_stratum(const JsonField& record, bool is_expect
 }
 
 PolicyNode parse_node(const JsonField& field, uint32_t expected_id, const Settings& settings) {
-  field.check_keys({"id", "counts", "treatment", "split", "stratum", "runner_ups"});
+  field.check_keys({"id", "counts", "treatment", "split", "stratum", "runner_ups", "sums"});
   PolicyNode node{.id = static_cast<uint32_t>(field.get_member("id").get_integer(expected_id, expected_id)),
                   .counts = parse_counts(field.get_member("counts"), settings),
                   .treatment = parse_treatment_index(field.get_member("treatment"), settings.treatment),
                   .stratum = parse_stratum(field, settings.treatment.strata.has_value())};
+  node.sums = parse_sums(field, node.counts, settings);
   if (const auto split = field.get_nullable_member("split")) {
     if (!settings.tree || node.id >> settings.tree->max_depth != 0)
       split->throw_unexpected("null at the maximum depth");
@@ -102,7 +139,7 @@ std::vector<PolicyNode> parse_nodes(const JsonField& field, const Settings& sett
 
 // Fills in `cutoff`, whose name, stratum and node are the expected ones.
 void read_cutoff(const JsonField& field, const Settings& settings, PolicyCutoff& cutoff) {
-  field.check_keys({"name", "node", "status", "threshold", "treatment", "counts", "value", "stratum"});
+  field.check_keys({"name", "node", "status", "threshold", "treatment", "counts", "value", "stratum", "sums"});
   if (field.get_member("name").get_string() != cutoff.name || field.get_member("node").get_integer(1) != cutoff.node ||
       parse_stratum(field, cutoff.stratum.has_value()) != cutoff.stratum) {
     field.throw_invalid(fmt::format("expected the cutoff {} of node {}{}", quote_text(cutoff.name), cutoff.node,
@@ -110,6 +147,7 @@ void read_cutoff(const JsonField& field, const Settings& settings, PolicyCutoff&
   }
   cutoff.status = static_cast<CutoffStatus>(field.get_member("status").get_name_index(kCutoffStatusNames));
   cutoff.counts = parse_counts(field.get_member("counts"), settings);
+  cutoff.sums = parse_sums(field, cutoff.counts, settings);
   if (cutoff.status != CutoffStatus::kSelected) return;
   const JsonField threshold = field.get_member("threshold");
   if (threshold.get_json() != "unbounded") cutoff.threshold = threshold.get_number();

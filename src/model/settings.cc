@@ -99,6 +99,14 @@ const FixedNode* Settings::find_fixed_node(uint32_t id, const std::optional<std:
   return node != fixed_nodes.end() && node->id == id && node->stratum == stratum ? &*node : nullptr;
 }
 
+std::vector<std::string> Settings::list_summed_columns() const {
+  std::vector<std::string> names;
+  if (has_outcome()) names.push_back(label.column);
+  if (sums && sums->weight_column) names.push_back(*sums->weight_column);
+  if (sums && sums->propensity_column) names.push_back(*sums->propensity_column);
+  return names;
+}
+
 bool Settings::is_value_column(std::string_view column) const {
   return std::ranges::binary_search(features, column) || treatment.strata == column ||
          std::ranges::find(cutoffs, column, &CutoffSettings::score) != cutoffs.end();

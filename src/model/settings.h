@@ -132,13 +132,23 @@ struct FilterCondition {
   [[nodiscard]] bool accepts_text(std::string_view value) const;
 };
 
+// What makes a job sum amounts and weights besides its counts (docs/amounts.md).
+struct SumSettings {
+  // Present if Settings::label names an `outcome` column, whose amount is y times this unit. Otherwise y is the label.
+  std::optional<Rational> resolution;
+  std::optional<std::string> weight_column;
+  std::optional<std::string> propensity_column;
+  Rational variance_prior = 0;  // The root's `a`. It is no key of a job: only the settings of a Stratum have it.
+};
+
 // The part of a job that the policy repeats, with defaults filled in.
 struct Settings {
   uint32_t format = 1;  // The result format.
   LabelSettings label;
   TreatmentSettings treatment;
-  std::vector<std::array<Rational, 2>> payoffs = {{0, 1}};  // [treatment][label].
-  std::vector<std::string> features;                        // In UTF-8 byte order.
+  // [treatment][label]. With sums, a row's payoff is linear in y, and these are its values at y = 0 and y = 1.
+  std::vector<std::array<Rational, 2>> payoffs = {{0, 1}};
+  std::vector<std::string> features;  // In UTF-8 byte order.
   uint64_t min_treatment_rows = 10;
   std::optional<TreeSettings> tree;
   std::vector<FixedNode> fixed_nodes;  // By stratum and id. Each has a parent with a rule, or is a root.
@@ -147,6 +157,7 @@ struct Settings {
   // By column name or "*". Each list holds distinct normalized texts in byte order.
   std::map<std::string, std::vector<std::string>, std::less<>> missing_values;
   std::map<std::string, ColumnType, std::less<>> types;  // Only the declared ones.
+  std::optional<SumSettings> sums;
 
   // Returns null if the node is not fixed. Takes O(log fixed_nodes) time.
   [[nodiscard]] const FixedNode* find_fixed_node(uint32_t id, const std::optional<std::string>& stratum) const;
@@ -158,6 +169,11 @@ struct Settings {
   [[nodiscard]] std::span<const std::string> get_missing_values(std::string_view column) const;
   // The kind of an undeclared column is kUndeclared.
   [[nodiscard]] const ColumnType& get_type(std::string_view column) const;
+  [[nodiscard]] bool has_outcome() const { return sums && sums->resolution; }
+  // Returns whether rows have other weights than 1.
+  [[nodiscard]] bool has_weights() const { return sums && (sums->weight_column || sums->propensity_column); }
+  // Returns those of the outcome, weight and propensity columns that the job has.
+  [[nodiscard]] std::vector<std::string> list_summed_columns() const;
   [[nodiscard]] uint32_t get_treatment_count() const { return static_cast<uint32_t>(treatment.values.size()); }
   [[nodiscard]] uint32_t get_class_count() const { return count_classes(get_treatment_count()); }
 };

@@ -60,7 +60,7 @@ Objective parse_objective(const JsonField& field, const Settings& settings, bool
   if (objective == Objective::kUplift) require_treatment(field, settings);
   if (objective == Objective::kProfit) {
     if (settings.treatment.column) field.throw_invalid(R"("profit" excludes $.treatment; use "uplift")");
-    if (!has_payoffs) field.throw_invalid(R"("profit" requires $.payoffs)");
+    if (!has_payoffs && !settings.has_outcome()) field.throw_invalid(R"("profit" requires $.payoffs)");
   }
   return objective;
 }
@@ -218,7 +218,8 @@ LabelSettings parse_label(const JsonField& field) {
 }
 
 TreatmentSettings parse_treatment(const JsonField& field, const Settings& settings) {
-  field.check_keys({"column", "values", "check_balance", "strata", "check_columns", "after_columns"});
+  field.check_keys(
+      {"column", "values", "check_balance", "strata", "check_columns", "after_columns", "costs", "propensity_column"});
   const JsonField column = field.get_member("column");
   if (column.get_string() == settings.label.column) column.throw_unexpected("a column other than the label column");
   TreatmentSettings treatment{.column = column.get_string(), .values = {}};

@@ -10,6 +10,7 @@
 #include "model/enum_names.h"
 #include "model/settings_fields.h"
 #include "model/split_rules.h"
+#include "model/sum_settings.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -126,12 +127,13 @@ Json convert_cutoff_to_json(const CutoffSettings& cutoff, const Settings& settin
 Settings parse_job_settings(const JsonField& job) {
   Settings settings{.format = kLatestResultFormat};
   if (const auto field = job.find_member("format")) settings.format = field->get_integer(1, kLatestResultFormat);
-  settings.label = parse_label(job.get_member("label"));
+  read_label_or_outcome(job, settings);
   if (const auto field = job.find_member("treatment")) settings.treatment = parse_treatment(*field, settings);
   if (const auto field = job.find_member("types")) read_types(*field, settings);
   settings.payoffs.assign(settings.get_treatment_count(), {0, 1});
   const auto payoffs = job.find_member("payoffs");
   if (payoffs) settings.payoffs = parse_job_payoffs(*payoffs, settings.treatment.values);
+  read_sum_settings(job, settings);
   if (const auto field = job.find_member("features")) settings.features = parse_features(*field, settings);
   if (const auto field = job.find_member("min_treatment_rows")) settings.min_treatment_rows = field->get_integer(1);
   if (const auto field = job.find_member("tree")) {
@@ -143,6 +145,7 @@ Settings parse_job_settings(const JsonField& job) {
   if (const auto field = job.get_member("input").find_member("filter"))
     settings.filter = parse_filter(*field, settings);
   if (const auto field = job.find_member("missing_values")) read_missing_values(*field, settings);
+  check_sum_settings(job, settings);
   return settings;
 }
 
@@ -182,18 +185,21 @@ nlohmann::json convert_settings_to_json(const Settings& settings) {
   if (!settings.missing_values.empty()) document["missing_values"] = settings.missing_values;
   for (const auto& [column, type] : settings.types) document["types"][column] = convert_type_to_json(type);
   for (const auto& condition : settings.filter) document["filter"].push_back(convert_condition_to_json(condition));
+  write_sum_settings(settings, document);
   return document;
 }
 
 Settings parse_policy_settings(const JsonField& field, uint32_t format) {
   field.check_keys({"label", "treatment", "payoffs", "features", "min_treatment_rows", "tree", "cutoffs", "filter",
-                    "missing_values", "types"});
+                    "missing_values", "types", "outcome", "weight_column"});
   Settings settings{.format = format};
-  settings.label = parse_label(field.get_member("label"));
+  read_label_or_outcome(field, settings);
   const JsonField treatment = field.get_member("treatment");
   if (treatment.get_nullable_member("column")) settings.treatment = parse_treatment(treatment, settings);
   if (const auto types = field.find_member("types")) read_types(*types, settings);
-  settings.payoffs = parse_policy_payoffs(field.get_member("payoffs"), settings.get_treatment_count());
+  if (!settings.has_outcome())
+    settings.payoffs = parse_policy_payoffs(field.get_member("payoffs"), settings.get_treatment_count());
+  read_sum_settings(field, settings);
   settings.features = parse_features(field.get_member("features"), settings);
   settings.min_treatment_rows = field.get_member("min_treatment_rows").get_integer(1);
   if (const auto tree = field.get_nullable_member("tree")) {
@@ -206,6 +212,7 @@ Settings parse_policy_settings(const JsonField& field, uint32_t format) {
       settings.filter.push_back(parse_policy_condition(element));
   }
   if (const auto missing_values = field.find_member("missing_values")) read_missing_values(*missing_values, settings);
+  check_sum_settings(field, settings);
   return settings;
 }
 

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "common/bytes.h"
+#include "model/sums.h"
 #include "scoring/class_counts.h"
 
 // The parts that the encodings of splits and cutoff results share. Readers throw kInternal for malformed bytes.
@@ -24,6 +25,28 @@ inline ClassCounts read_counts(ByteReader& reader) {
   ClassCounts counts(count_classes(read_bounded_varint(reader, "treatment_count", kMaxTreatmentCount)));
   for (uint64_t& count : counts) count = read_bounded_varint(reader, "count", uint64_t{1} << 53);
   return counts;
+}
+
+inline void write_sums(ByteWriter& writer, SumSpan sums) {
+  writer.write_varint(sums.empty() ? 0 : 1);
+  for (const TreatmentSums& treatment_sums : sums) {
+    for (const auto member : kSumMembers) {
+      writer.write_varint(static_cast<uint64_t>(treatment_sums.*member));
+      writer.write_varint(static_cast<uint64_t>(treatment_sums.*member >> 64));
+    }
+  }
+}
+
+// The sums, if there are any, have the treatments of `counts`.
+inline SumVector read_sums(ByteReader& reader, CountSpan counts) {
+  SumVector sums(read_bounded_varint(reader, "has_sums", 1) * count_treatments(counts));
+  for (TreatmentSums& treatment_sums : sums) {
+    for (const auto member : kSumMembers) {
+      const uint64_t low = reader.read_varint();
+      treatment_sums.*member = Int128{reader.read_varint()} << 64 | low;
+    }
+  }
+  return sums;
 }
 
 }  // namespace exactsplit

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "scoring/sum_estimates.h"
+
 namespace exactsplit {
 namespace {
 
@@ -35,8 +37,17 @@ Number sum_variances(const Settings& settings, CountSpan counts, std::array<uint
 
 }  // namespace
 
-Rational compute_difference_variance(const Settings& settings, CountSpan counts, std::array<uint32_t, 2> treatments) {
-  return sum_variances<Rational>(settings, counts, treatments, [&](uint32_t treatment) -> Rational {
+Rational compute_mean_payoff(const Settings& settings, TotalsView totals, uint32_t treatment) {
+  return settings.sums ? compute_mean_value(settings, totals, treatment)
+                       : compute_mean_payoff(settings.payoffs, totals.counts, treatment);
+}
+
+Rational compute_difference_variance(const Settings& settings, TotalsView totals, std::array<uint32_t, 2> treatments) {
+  if (settings.sums) {
+    const std::vector<Rational> variances = compute_value_variances(settings, totals);
+    return variances[treatments[0]] + variances[treatments[1]];
+  }
+  return sum_variances<Rational>(settings, totals.counts, treatments, [&](uint32_t treatment) -> Rational {
     const Rational spread = compute_payoff_spread(settings.payoffs, treatment);
     return spread * spread;
   });
@@ -50,18 +61,21 @@ EvidenceRule::EvidenceRule(const Settings& settings, Rational squared_z_score)
   for (double& weight : variance_weights_) weight *= weight * squared_z_score_.get_d();
 }
 
-bool EvidenceRule::beats_treatment(CountSpan counts, uint32_t challenger, uint32_t incumbent) const {
-  const auto estimate_weight = [&](uint32_t treatment) { return variance_weights_[treatment]; };
-  const Estimate margin =
-      compute_mean_payoff(payoffs_, counts, challenger) - compute_mean_payoff(payoffs_, counts, incumbent) -
-      Estimate(std::sqrt(sum_variances<double>(settings_, counts, {challenger, incumbent}, estimate_weight)));
-  if (margin.get_upper_bound() <= 0) return false;
-  if (margin.get_lower_bound() > 0) return true;
+bool EvidenceRule::beats_treatment(TotalsView totals, uint32_t challenger, uint32_t incumbent) const {
+  if (!settings_.sums) {
+    const CountSpan counts = totals.counts;
+    const auto estimate_weight = [&](uint32_t treatment) { return variance_weights_[treatment]; };
+    const Estimate margin =
+        compute_mean_payoff(payoffs_, counts, challenger) - compute_mean_payoff(payoffs_, counts, incumbent) -
+        Estimate(std::sqrt(sum_variances<double>(settings_, counts, {challenger, incumbent}, estimate_weight)));
+    if (margin.get_upper_bound() <= 0) return false;
+    if (margin.get_lower_bound() > 0) return true;
+  }
 
-  const Rational difference = compute_mean_payoff(settings_.payoffs, counts, challenger) -
-                              compute_mean_payoff(settings_.payoffs, counts, incumbent);
+  const Rational difference =
+      compute_mean_payoff(settings_, totals, challenger) - compute_mean_payoff(settings_, totals, incumbent);
   return difference > 0 && difference * difference > squared_z_score_ * compute_difference_variance(
-                                                                            settings_, counts, {challenger, incumbent});
+                                                                            settings_, totals, {challenger, incumbent});
 }
 
 }  // namespace exactsplit

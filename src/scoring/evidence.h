@@ -5,12 +5,16 @@
 #include <vector>
 
 #include "model/settings.h"
+#include "model/sums.h"
 #include "scoring/payoff_table.h"
 
 namespace exactsplit {
 
+// Returns the mean payoff of `treatment`, which must have rows.
+Rational compute_mean_payoff(const Settings& settings, TotalsView totals, uint32_t treatment);
+
 // Returns the z test's variance of the difference between the mean payoffs of two treatments. Both must have rows.
-Rational compute_difference_variance(const Settings& settings, CountSpan counts, std::array<uint32_t, 2> treatments);
+Rational compute_difference_variance(const Settings& settings, TotalsView totals, std::array<uint32_t, 2> treatments);
 
 // The z test between the mean payoffs of two treatments. Float64 decides all but near ties. Thread-safe.
 class EvidenceRule {
@@ -20,7 +24,7 @@ class EvidenceRule {
 
   // Returns whether the mean payoff of `challenger` exceeds that of `incumbent` by more than z standard errors. Both
   // must have rows.
-  [[nodiscard]] bool beats_treatment(CountSpan counts, uint32_t challenger, uint32_t incumbent) const;
+  [[nodiscard]] bool beats_treatment(TotalsView totals, uint32_t challenger, uint32_t incumbent) const;
 
  private:
   const Settings& settings_;

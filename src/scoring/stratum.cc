@@ -1,5 +1,7 @@
 #include "scoring/stratum.h"
 
+#include "scoring/sum_estimates.h"
+
 namespace exactsplit {
 namespace {
 
@@ -9,7 +11,8 @@ Settings restrict_settings(const Settings& settings, std::span<const uint32_t> t
                   .payoffs = {},
                   .features = settings.features,
                   .min_treatment_rows = settings.min_treatment_rows,
-                  .tree = settings.tree};
+                  .tree = settings.tree,
+                  .sums = settings.sums};
   result.treatment.values.clear();
   for (const uint32_t treatment : treatments) {
     result.treatment.values.push_back(settings.treatment.values[treatment]);
@@ -34,6 +37,25 @@ ClassCounts Stratum::expand_counts(CountSpan counts, uint32_t declared_class_cou
     copy_treatment_counts(counts, index, declared_counts, treatments.at(index));
   }
   return declared_counts;
+}
+
+SumVector Stratum::compact_sums(SumSpan declared_sums) const {
+  SumVector sums(declared_sums.empty() ? 0 : treatments.size());
+  for (size_t index = 0; index < sums.size(); ++index) sums[index] = declared_sums[treatments[index]];
+  return sums;
+}
+
+SumVector Stratum::expand_sums(SumSpan sums, uint32_t declared_treatment_count) const {
+  SumVector declared_sums(sums.empty() ? 0 : declared_treatment_count);
+  for (size_t index = 0; index < sums.size(); ++index) declared_sums.at(treatments.at(index)) = sums[index];
+  return declared_sums;
+}
+
+void Stratum::set_variance_prior(TotalsView declared) {
+  if (!settings->sums) return;
+  const auto completed = std::make_shared<Settings>(*settings);
+  completed->sums->variance_prior = compute_variance_prior(*settings, compact_totals(declared));
+  settings = completed;
 }
 
 std::vector<Stratum> create_strata(const Settings& settings, const StratumCounts& counts) {

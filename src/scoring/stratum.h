@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "encoding/histogram_view.h"
+#include "model/sums.h"
 #include "scoring/class_counts.h"
 
 namespace exactsplit {
@@ -27,6 +28,15 @@ struct Stratum {
   // Convert counts from the declared treatments to the stratum's, and back.
   [[nodiscard]] ClassCounts compact_counts(CountSpan declared_counts) const;
   [[nodiscard]] ClassCounts expand_counts(CountSpan counts, uint32_t declared_class_count) const;
+  // The same for sums, which stay empty if they are.
+  [[nodiscard]] SumVector compact_sums(SumSpan declared_sums) const;
+  [[nodiscard]] SumVector expand_sums(SumSpan sums, uint32_t declared_treatment_count) const;
+  [[nodiscard]] Totals compact_totals(TotalsView declared) const {
+    return {compact_counts(declared.counts), compact_sums(declared.sums)};
+  }
+
+  // In a job with sums, completes `settings` from the stratum's totals over the declared treatments.
+  void set_variance_prior(TotalsView declared);
 
   // Calls `visit` with a view of the stratum's classes of `histogram`, which is permuted until it returns.
   template <typename Count, typename Visitor>

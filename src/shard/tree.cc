@@ -11,17 +11,20 @@ NodeSplit create_node_split(const ManifestColumn& column, uint32_t bin, bool mis
   return {&column, {first_bin, last_bin, missing_goes_left}, criterion};
 }
 
-Tree::Tree(std::vector<ClassCounts> root_counts) {
-  for (ClassCounts& counts : root_counts) add_node(kRootNodeId, size(), std::move(counts));
+Tree::Tree(std::vector<ClassCounts> root_counts, std::vector<SumVector> root_sums) {
+  root_sums.resize(root_counts.size());
+  for (ClassCounts& counts : root_counts)
+    add_node(kRootNodeId, size(), std::move(counts), std::move(root_sums[size()]));
 }
 
-void Tree::add_node(uint32_t id, uint32_t parent_index, ClassCounts counts) {
+void Tree::add_node(uint32_t id, uint32_t parent_index, ClassCounts counts, SumVector sums) {
   const uint64_t row_count = std::reduce(counts.begin(), counts.end());
   nodes_.push_back({.id = id,
                     .parent_index = parent_index,
                     .stratum_index = id == kRootNodeId ? parent_index : nodes_[parent_index].stratum_index,
                     .row_count = row_count,
-                    .counts = std::make_shared<const ClassCounts>(std::move(counts))});
+                    .counts = std::make_shared<const ClassCounts>(std::move(counts)),
+                    .sums = sums.empty() ? nullptr : std::make_shared<const SumVector>(std::move(sums))});
 }
 
 TreePointer Tree::extend_tree(std::vector<LeafSplit> splits) const {
@@ -31,8 +34,8 @@ TreePointer Tree::extend_tree(std::vector<LeafSplit> splits) const {
     TreeNode& node = tree->nodes_.at(split.node_index);
     node.split = split.split;
     node.left_index = tree->size();
-    tree->add_node(2 * node.id, split.node_index, std::move(split.left_counts));
-    tree->add_node(2 * node.id + 1, split.node_index, std::move(split.right_counts));
+    tree->add_node(2 * node.id, split.node_index, std::move(split.left_counts), std::move(split.left_sums));
+    tree->add_node(2 * node.id + 1, split.node_index, std::move(split.right_counts), std::move(split.right_sums));
   }
   return tree;
 }

@@ -9,6 +9,7 @@
 #include "counting/row_routing.h"
 #include "model/manifest.h"
 #include "model/policy.h"
+#include "model/sums.h"
 
 namespace exactsplit {
 
@@ -37,6 +38,9 @@ struct TreeNode {
   uint64_t row_count = 0;
   std::shared_ptr<const ClassCounts> counts;  // Over the stratum's treatments. Shared by extensions of the tree.
   std::optional<NodeSplit> split;
+  std::shared_ptr<const SumVector> sums;  // Like `counts`. Null in a job without sums.
+
+  [[nodiscard]] TotalsView get_totals() const { return {*counts, sums ? SumSpan(*sums) : SumSpan()}; }
 
   [[nodiscard]] uint32_t get_depth() const { return std::bit_width(id) - 1; }
 };
@@ -46,6 +50,8 @@ struct LeafSplit {
   NodeSplit split;
   ClassCounts left_counts;
   ClassCounts right_counts;
+  SumVector left_sums;
+  SumVector right_sums;
 };
 
 class Tree;
@@ -55,8 +61,8 @@ using TreePointer = std::shared_ptr<const Tree>;
 // in every extension of the tree. The split columns must outlive it. Immutable.
 class Tree {
  public:
-  // Has one root for each stratum.
-  explicit Tree(std::vector<ClassCounts> root_counts);
+  // Has one root for each stratum. `root_sums` is empty in a job without sums.
+  explicit Tree(std::vector<ClassCounts> root_counts, std::vector<SumVector> root_sums = {});
 
   // Returns the tree in which the children of splits[i] have the indices from size() + 2 * i. A split may therefore
   // name a child of an earlier one.
@@ -74,7 +80,7 @@ class Tree {
   [[nodiscard]] std::vector<uint32_t> map_nodes(const Tree& other) const;
 
  private:
-  void add_node(uint32_t id, uint32_t parent_index, ClassCounts counts);
+  void add_node(uint32_t id, uint32_t parent_index, ClassCounts counts, SumVector sums);
 
   std::vector<TreeNode> nodes_;
 };

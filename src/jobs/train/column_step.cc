@@ -34,8 +34,9 @@ class ColumnStep final : public HistogramStep {
       workspace.reset_shape(column->get_bin_count(), /*max_row_count=*/UINT64_MAX);
       for (const uint32_t node_index : list_counted_nodes(task)) {
         workspace.decode_sum(reader.read_histograms());
-        const auto histogram = std::get<HistogramView<uint64_t>>(workspace.get_decoded().cells);
-        input_.evaluate_histogram(*column, node_index, histogram, result.entries);
+        const DecodedHistogram decoded = workspace.get_decoded();
+        input_.evaluate_histogram(*column, node_index, std::get<HistogramView<uint64_t>>(decoded.cells), decoded.sums,
+                                  result.entries);
       }
     }
     return result;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "encoding/histogram_view.h"
+#include "encoding/sum_histogram_view.h"
 #include "shard/bin_source.h"
 #include "shard/tree.h"
 #include "step/summary_step.h"
@@ -21,7 +22,7 @@ struct ColumnStepInput {
   // Called at the owner, concurrently, with each merged histogram, which it may overwrite. Adds small results under
   // keys of its own.
   std::function<void(const ManifestColumn& column, uint32_t node_index, HistogramView<uint64_t> histogram,
-                     ResultEntries& entries)>
+                     SumHistogramView sums, ResultEntries& entries)>
       evaluate_histogram;
 };
 

@@ -67,7 +67,8 @@ std::unique_ptr<Step> CutoffBuilder::create_step(SearchScope scope, double progr
       input.columns.push_back(score);
   }
   input.evaluate_histogram = [this, scope, tree](const ManifestColumn& score, uint32_t node_index,
-                                                 HistogramView<uint64_t> histogram, ResultEntries& entries) {
+                                                 HistogramView<uint64_t> histogram, SumHistogramView /*sums*/,
+                                                 ResultEntries& entries) {
     const TreeNode& node = (*tree)[node_index];
     const Stratum& stratum = get_stratum(scope, node);
     stratum.visit_compacted_histogram(histogram, [&](HistogramView<const uint64_t> compacted) {

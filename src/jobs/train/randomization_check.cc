@@ -29,7 +29,8 @@ std::unique_ptr<Step> RandomizationCheck::create_confounding_step(const TreePoin
                                                                   double progress) const {
   if (columns.empty() || !needs_confounding_check(source_.get_context().job->settings)) return nullptr;
   const auto check_column = [columns](const ManifestColumn& column, uint32_t root_index,
-                                      HistogramView<const uint64_t> histogram, ResultEntries& entries) {
+                                      HistogramView<const uint64_t> histogram, SumHistogramView /*sums*/,
+                                      ResultEntries& entries) {
     if (auto entry = create_confounding_entry(column.name, group_bins(column.kind, histogram))) {
       const uint64_t column_index = std::ranges::find(columns, &column) - columns.begin();
       entries[column_index << 32 | root_index] = *std::move(entry);

@@ -70,7 +70,7 @@ SampleRanking::SampleRanking(const SearchInput& search, TreePointer tree, std::v
 
 std::unique_ptr<Step> SampleRanking::create_step(double progress) const {
   const auto rank_column = [this](const ManifestColumn& column, uint32_t node_index, HistogramView<uint64_t> histogram,
-                                  ResultEntries& entries) {
+                                  SumHistogramView /*sums*/, ResultEntries& entries) {
     const uint64_t feature_index = std::ranges::find(features_, &column) - features_.begin();
     const Stratum& stratum = strata_[(*tree_)[node_index].stratum_index];
     stratum.visit_compacted_histogram(histogram, [&](HistogramView<const uint64_t> compacted) {

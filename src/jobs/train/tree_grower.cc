@@ -47,7 +47,7 @@ uint32_t TreeGrower::get_complete_depth() const {
 bool TreeGrower::is_searched(const TreeNode& node) const {
   if (node.get_depth() >= max_depth_) return false;
   if (is_fixed(node)) return search_.settings.tree->runner_up_count > 0;
-  return can_split_node(search_.get_node_settings(node), *node.counts);
+  return can_split_node(search_.get_node_settings(node), node.get_totals());
 }
 
 bool TreeGrower::is_fixed(const TreeNode& node) const {
@@ -133,7 +133,10 @@ LeafSplit TreeGrower::convert_split(uint32_t node_index, Split split) const {
   return {node_index,
           create_node_split(*features_by_name_.at(split.feature_index), split.bin, split.missing_goes_left,
                             split.criterion),
-          std::move(split.left_counts), std::move(split.right_counts)};
+          std::move(split.left_counts),
+          std::move(split.right_counts),
+          std::move(split.left_sums),
+          std::move(split.right_sums)};
 }
 
 std::optional<LeafSplit> TreeGrower::decide_node(const TreeNode& node, uint32_t node_index, ByteView entry) {

@@ -24,6 +24,7 @@ Bytes encode_cutoff_result(const CutoffResult& result) {
   write_optional_index(writer, result.treatment);
   write_counts(writer, result.counts);
   writer.write_fixed(result.value);
+  write_sums(writer, result.sums);
   return writer.take_bytes();
 }
 
@@ -36,6 +37,7 @@ CutoffResult decode_cutoff_result(ByteView bytes) {
   result.treatment = read_optional_index(reader, "treatment", kMaxTreatmentCount);
   result.counts = read_counts(reader);
   result.value = reader.read_fixed<double>();
+  result.sums = read_sums(reader, result.counts);
   return result;
 }
 

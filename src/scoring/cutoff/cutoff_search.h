@@ -18,6 +18,7 @@ struct CutoffResult {
   std::optional<uint32_t> treatment;
   ClassCounts counts;
   double value = 0;
+  SumVector sums;
 
   bool operator==(const CutoffResult&) const = default;
 };

@@ -8,10 +8,12 @@
 #include "scoring/filter/split_filter.h"
 #include "scoring/search/tie_detector.h"
 #include "scoring/split/criteria.h"
+#include "scoring/sum_estimates.h"
 
 namespace exactsplit {
 
-bool can_split_node(const Settings& settings, CountSpan node_counts) {
+bool can_split_node(const Settings& settings, TotalsView node) {
+  const CountSpan node_counts = node.counts;
   const uint64_t row_count = count_rows(node_counts);
   if (row_count < 2 * settings.tree->min_leaf_rows) return false;
   if (!has_treatment_rows(node_counts, 2 * get_min_child_treatment_rows(settings))) return false;
@@ -20,6 +22,7 @@ bool can_split_node(const Settings& settings, CountSpan node_counts) {
     return positive_count > 0 && positive_count < row_count;
   }
   if (count_treatments(node_counts) == 1) return false;
+  if (settings.has_outcome()) return std::ranges::any_of(node.sums, has_varying_amounts);
   if (settings.tree->criterion == Criterion::kKl && count_positives(node_counts, 0) == 0) return false;
   for (uint32_t treatment = 0; treatment < count_treatments(node_counts); ++treatment) {
     if (count_negatives(node_counts, treatment) > 0 && count_positives(node_counts, treatment) > 0) return true;

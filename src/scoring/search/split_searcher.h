@@ -17,7 +17,7 @@ namespace exactsplit {
 // Returns false if the counts alone show that the node has no valid candidate with a positive gain: it has too few
 // rows or treatments, the label is constant within each treatment, or under `kl` the control has no positives. Such a
 // node needs no histograms. Requires settings.tree.
-bool can_split_node(const Settings& settings, CountSpan node_counts);
+bool can_split_node(const Settings& settings, TotalsView node);
 
 // One for each of list_searched_criteria.
 using NodeThresholds = std::array<SharedThreshold, 2>;

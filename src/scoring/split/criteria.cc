@@ -6,6 +6,7 @@
 #include <array>
 
 #include "scoring/payoff_table.h"
+#include "scoring/sum_estimates.h"
 #include "scoring/treatment_assignment.h"
 
 namespace exactsplit {
@@ -127,11 +128,15 @@ std::span<const Criterion> list_searched_criteria(const Settings& settings) {
   return {&settings.tree->criterion, 1};
 }
 
-uint32_t find_baseline(const Settings& settings, CountSpan node_counts) {
-  return uses_payoff(settings.tree->criterion) ? find_best_treatment(settings, node_counts) : 0;
+uint32_t find_baseline(const Settings& settings, TotalsView node) {
+  return uses_payoff(settings.tree->criterion) ? find_best_treatment(settings, node) : 0;
 }
 
-Rational compute_gain(const Settings& settings, Criterion criterion, CountSpan left_counts, CountSpan right_counts) {
+Rational compute_gain(const Settings& settings, Criterion criterion, TotalsView left, TotalsView right) {
+  if (settings.sums)
+    return compute_sum_gain(settings, criterion, left, right, find_baseline(settings, add_totals(left, right)));
+  const CountSpan left_counts = left.counts;
+  const CountSpan right_counts = right.counts;
   if (criterion == Criterion::kDeltaDeltaP) return compute_delta_delta_p(left_counts, right_counts);
   if (criterion == Criterion::kInteraction) return compute_interaction(settings, left_counts, right_counts);
   const ClassCounts node_counts = add_counts({left_counts.begin(), left_counts.end()}, right_counts);

@@ -5,6 +5,7 @@
 
 #include "common/rational.h"
 #include "model/settings.h"
+#include "model/sums.h"
 #include "scoring/class_counts.h"
 
 namespace exactsplit {
@@ -39,10 +40,10 @@ inline bool uses_payoff(Criterion criterion) {
 }
 
 // Returns the node's best treatment, to which the payoff measure is relative, or 0 if the tree does not use that.
-uint32_t find_baseline(const Settings& settings, CountSpan node_counts);
+uint32_t find_baseline(const Settings& settings, TotalsView node);
 
 // Returns the exact gain of a valid candidate under one of list_searched_criteria. Takes tens of microseconds.
 // Thread-safe.
-Rational compute_gain(const Settings& settings, Criterion criterion, CountSpan left_counts, CountSpan right_counts);
+Rational compute_gain(const Settings& settings, Criterion criterion, TotalsView left, TotalsView right);
 
 }  // namespace exactsplit

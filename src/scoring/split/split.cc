@@ -15,7 +15,8 @@ GainBounds bound_integer_gain(uint32_t gain, uint64_t row_count) {
 }
 
 bool have_same_children(const Split& first, const Split& second) {
-  return first.left_counts == second.left_counts || first.left_counts == second.right_counts;
+  return (first.left_counts == second.left_counts && first.left_sums == second.left_sums) ||
+         (first.left_counts == second.right_counts && first.left_sums == second.right_sums);
 }
 
 bool precedes_on_tie(const Split& first, const Split& second) {
@@ -31,7 +32,7 @@ Rational compute_split_gain(const Settings& settings, const Split& split) {
                      split.bin);
     }
   }
-  return compute_gain(settings, split.criterion, split.left_counts, split.right_counts);
+  return compute_gain(settings, split.criterion, split.get_left(), split.get_right());
 }
 
 bool is_better_split(const Settings& settings, const Split& candidate, const Split& incumbent) {

@@ -25,6 +25,11 @@ struct Split {
   ClassCounts right_counts;
   GainBounds gain_bounds;                  // compute_split_gain derives the exact gain from the counts.
   Criterion criterion = Criterion::kGini;  // Never kAuto.
+  SumVector left_sums;
+  SumVector right_sums;
+
+  [[nodiscard]] TotalsView get_left() const { return {left_counts, left_sums}; }
+  [[nodiscard]] TotalsView get_right() const { return {right_counts, right_sums}; }
 
   bool operator==(const Split&) const = default;
 };

@@ -14,12 +14,12 @@ namespace {
 constexpr int kPayoffSplitZScore = 6;
 
 bool changes_best_treatment(const Settings& settings, const Split& split) {
-  const uint32_t baseline = find_best_treatment(settings, add_counts(split.left_counts, split.right_counts));
+  const uint32_t baseline = find_best_treatment(settings, add_totals(split.get_left(), split.get_right()));
   const EvidenceRule evidence(settings, kPayoffSplitZScore * kPayoffSplitZScore);
-  const auto beats_baseline = [&](CountSpan counts) {
-    return evidence.beats_treatment(counts, find_best_treatment(settings, counts), baseline);
+  const auto beats_baseline = [&](TotalsView child) {
+    return evidence.beats_treatment(child, find_best_treatment(settings, child), baseline);
   };
-  return beats_baseline(split.left_counts) || beats_baseline(split.right_counts);
+  return beats_baseline(split.get_left()) || beats_baseline(split.get_right());
 }
 
 bool exceeds_min_interaction_gain(const Settings& settings, const Split& split) {
@@ -47,6 +47,8 @@ Bytes encode_split_entry(std::span<const Split> winners) {
     writer.write_varint(split.missing_goes_left ? 1 : 0);
     write_counts(writer, split.left_counts);
     write_counts(writer, split.right_counts);
+    write_sums(writer, split.left_sums);
+    write_sums(writer, split.right_sums);
   }
   return writer.take_bytes();
 }
@@ -63,6 +65,8 @@ std::vector<Split> decode_split_entry(ByteView entry) {
     split.missing_goes_left = read_bounded_varint(reader, "missing_goes_left", 1) == 1;
     split.left_counts = read_counts(reader);
     split.right_counts = read_counts(reader);
+    split.left_sums = read_sums(reader, split.left_counts);
+    split.right_sums = read_sums(reader, split.right_counts);
   }
   return winners;
 }
