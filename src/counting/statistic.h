@@ -22,6 +22,8 @@
 // prefix and returns the ByteView that the other functions take. Malformed input throws kInternal.
 namespace exactsplit {
 
+class SummedRows;
+
 // Sums the columns of a tile over one shard after the other. A thread has at most one at a time. After an exception it
 // may only be destroyed.
 class TileAccumulator {
@@ -30,6 +32,9 @@ class TileAccumulator {
   using ColumnReader = std::function<void(size_t column_index, const BinConsumer& consume)>;
 
   virtual ~TileAccumulator() = default;
+
+  // In a job with sums, precedes each add_shard with the amounts and weights of its `segments`.
+  virtual void set_summed_rows(const std::shared_ptr<const SummedRows>& /*rows*/) {}
 
   // Adds a shard. The `segments` of all shards have the same table indices. Returns what flush would if `is_last`, or
   // if the sums would exceed the memory limit. Throws kInternal unless `read_column` passes every selected row.
@@ -47,7 +52,7 @@ using HistogramCells = std::variant<HistogramView<uint32_t>, HistogramView<uint6
 struct DecodedHistogram {
   HistogramCells cells;
   std::span<const uint16_t> original_bins;  // By bin of `cells`. Empty unless bins without rows were omitted.
-  SumHistogramView sums;                    // Of a job with sums, whose `cells` omit no bins.
+  SumHistogramView sums;                    // Of a job with sums. It has the bins of `cells`.
 };
 
 // One histogram at a time, in memory that is reused so that it stays in the CPU's cache. The encoded arguments must
