@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "common/error.h"
+#include "counting/pending_prefetch.h"
 #include "encoding/bit_packing.h"
 
 namespace exactsplit {
@@ -85,13 +86,23 @@ BinColumnView::BinColumnView(std::span<const std::byte> bytes, size_t row_count,
   }
 }
 
-std::span<const uint16_t> BinColumnView::read_chunk(size_t first_row, BinChunk& bins) const {
-  const std::byte* chunk = data_ + get_chunk_offset(first_row / kChunkRowCount, bit_width_);
-  unpack_bin_blocks(chunk, bit_width_, bins);
-  // The hardware prefetcher pauses while the caller processes a chunk.
-  const size_t chunk_size = get_packed_size(kChunkRowCount, bit_width_);
-  for (size_t offset = 0; offset < chunk_size; offset += kStripeSize) hwy::Prefetch(chunk + 2 * chunk_size + offset);
+std::span<const std::byte> BinColumnView::get_chunk_bytes(size_t first_row, size_t end_row) const {
+  const auto find_chunk = [this](size_t row) {
+    return data_ + get_chunk_offset(hwy::DivCeil(std::min(row, row_count_), kChunkRowCount), bit_width_);
+  };
+  return {find_chunk(first_row), find_chunk(end_row)};
+}
+
+std::span<const uint16_t> BinColumnView::unpack_chunk(size_t first_row, BinChunk& bins) const {
+  unpack_bin_blocks(data_ + get_chunk_offset(first_row / kChunkRowCount, bit_width_), bit_width_, bins);
   return {bins.data(), std::min(kChunkRowCount, row_count_ - first_row)};
+}
+
+std::span<const uint16_t> BinColumnView::read_chunk(size_t first_row, BinChunk& bins) const {
+  const std::span<const uint16_t> result = unpack_chunk(first_row, bins);
+  // The hardware prefetcher pauses while the caller processes a chunk.
+  prefetch_bytes(get_chunk_bytes(first_row + 2 * kChunkRowCount, first_row + 3 * kChunkRowCount));
+  return result;
 }
 
 void BinColumnView::gather_bins(std::span<const uint32_t> rows, uint16_t* bins) const {

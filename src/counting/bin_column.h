@@ -9,6 +9,9 @@
 // spilled as they are. They must be 2-byte aligned.
 namespace exactsplit {
 
+// Changes with the layout of the bytes, so that stored columns of another layout are not found.
+inline constexpr uint32_t kBinColumnFormat = 1;
+
 // Columns are written and read in chunks of this many rows.
 inline constexpr size_t kChunkRowCount = 1024;
 
@@ -48,6 +51,10 @@ class BinColumnView {
 
   // Unpacks the chunk at `first_row`, a multiple of kChunkRowCount, and returns the part of `bins` that has rows.
   std::span<const uint16_t> read_chunk(size_t first_row, BinChunk& bins) const;
+  // The same, without prefetching later chunks.
+  std::span<const uint16_t> unpack_chunk(size_t first_row, BinChunk& bins) const;
+  // Returns the packed bytes of those chunks that begin in the rows from `first_row` to `end_row`, exclusive.
+  [[nodiscard]] std::span<const std::byte> get_chunk_bytes(size_t first_row, size_t end_row) const;
 
   // Writes the bin of rows[i] to bins[i].
   void gather_bins(std::span<const uint32_t> rows, uint16_t* bins) const;

@@ -1,66 +1,248 @@
 #include "counting/row_segments.h"
 
 #include <hwy/base.h>
+#include <hwy/cache_control.h>
 
 #include <algorithm>
 #include <array>
-#include <bit>
-#include <cstring>
 #include <numeric>
 #include <utility>
 
+#include "encoding/scratch_buffer.h"
 #include "encoding/segment_encoding.h"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "counting/row_segments.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace exactsplit::HWY_NAMESPACE {
+namespace {
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr size_t kWordBits = 64;
+constexpr size_t kByteValueCount = 256;
+
+// Finds the segments of the counted rows, one chunk at a time.
+class SegmentFinder {
+ public:
+  explicit SegmentFinder(const SegmentInput& input) : input_(input) {
+    byte_indices_.fill(UINT8_MAX);
+    has_byte_indices_ = input.histogram_indices.size() <= kByteValueCount && HWY_TARGET != HWY_SCALAR &&
+                        input.table_indices.size() <= size_t{UINT8_MAX} * input.class_count;
+    if (has_byte_indices_) std::ranges::copy(input.histogram_indices, byte_indices_.begin());
+  }
+
+  // Sets a bit of `mask` and appends to `segments` for each counted one of `rows`. Returns their number.
+  size_t find_segments(Range rows, uint64_t* mask, uint32_t* segments) {
+    if (has_byte_indices_ && rows.size() == kChunkRowCount) {
+      look_up_bytes(load_nodes(rows.begin));
+      return compress_segments(&input_.row_classes[rows.begin], mask, segments);
+    }
+    size_t count = 0;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const uint32_t histogram_index = input_.histogram_indices[get_node(rows.begin + index)];
+      const uint8_t class_index = input_.row_classes[rows.begin + index];
+      const uint64_t is_counted = uint64_t{histogram_index != kUncountedNode} & (class_index < input_.class_count);
+      segments[count] = histogram_index * input_.class_count + class_index;
+      count += is_counted;
+      mask[index / kWordBits] |= is_counted << index % kWordBits;
+    }
+    return count;
+  }
+
+ private:
+  [[nodiscard]] uint32_t get_node(size_t row) const {
+    if (!input_.narrow_row_nodes.empty()) return input_.narrow_row_nodes[row];
+    return input_.row_nodes.empty() ? 0 : input_.row_nodes[row];
+  }
+
+  const uint8_t* load_nodes(size_t first_row) {
+    if (!input_.narrow_row_nodes.empty()) return &input_.narrow_row_nodes[first_row];
+    if (input_.row_nodes.empty()) {
+      chunk_.fill(0);
+      return chunk_.data();
+    }
+    const hn::ScalableTag<uint32_t> tag;
+    const hn::Rebind<uint8_t, decltype(tag)> byte_tag;
+    const uint32_t* const nodes = &input_.row_nodes[first_row];
+    for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(tag)) {
+      hwy::Prefetch(nodes + index + kChunkRowCount);
+      hn::Store(hn::TruncateTo(byte_tag, hn::LoadU(tag, nodes + index)), byte_tag, &chunk_[index]);
+    }
+    return chunk_.data();
+  }
+
+  // Writes the histogram index of each of `nodes` to chunk_, by one shuffle for each 16 nodes of the tree.
+  void look_up_bytes([[maybe_unused]] const uint8_t* nodes) {
+#if HWY_TARGET != HWY_SCALAR
+    constexpr size_t kShuffleSize = 16;
+    const hn::ScalableTag<uint8_t> tag;
+    const size_t node_count = input_.histogram_indices.size();
+    for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(tag)) {
+      const auto vector = hn::LoadU(tag, nodes + index);
+      const auto lanes = hn::And(vector, hn::Set(tag, kShuffleSize - 1));
+      const auto first_nodes = hn::Sub(vector, lanes);
+      auto result = hn::Zero(tag);
+      for (size_t first = 0; first < node_count; first += kShuffleSize) {
+        const auto values = hn::TableLookupBytes(hn::LoadDup128(tag, &byte_indices_[first]), lanes);
+        result = hn::IfThenElse(hn::Eq(first_nodes, hn::Set(tag, first)), values, result);
+      }
+      hn::Store(result, tag, &chunk_[index]);
+    }
+#endif
+  }
+
+  size_t compress_segments(const uint8_t* classes, uint64_t* mask, uint32_t* segments) const {
+    const hn::CappedTag<int32_t, 16> tag;
+    const hn::Rebind<uint8_t, decltype(tag)> byte_tag;
+    const auto class_count = hn::Set(tag, input_.class_count);
+    auto* end = reinterpret_cast<int32_t*>(segments);
+    for (size_t first = 0; first < kChunkRowCount; first += kWordBits) {
+      hwy::Prefetch(classes + first + 2 * kChunkRowCount);
+      uint64_t word = 0;
+      HWY_UNROLL(8)
+      for (size_t lane = 0; lane < kWordBits; lane += hn::Lanes(tag)) {
+        const auto histograms = hn::PromoteTo(tag, hn::Load(byte_tag, &chunk_[first + lane]));
+        const auto row_classes = hn::PromoteTo(tag, hn::LoadU(byte_tag, classes + first + lane));
+        const auto is_counted = hn::And(hn::Lt(histograms, hn::Set(tag, UINT8_MAX)), hn::Lt(row_classes, class_count));
+        hn::StoreU(hn::Compress(hn::MulAdd(histograms, class_count, row_classes), is_counted), tag, end);
+        end += hn::CountTrue(tag, is_counted);
+        word |= hn::BitsFromMask(tag, is_counted) << lane;
+      }
+      *mask++ = word;
+    }
+    return end - reinterpret_cast<int32_t*>(segments);
+  }
+
+  const SegmentInput input_;
+  bool has_byte_indices_;
+  HWY_ALIGN std::array<uint8_t, kByteValueCount> byte_indices_;  // histogram_indices, with UINT8_MAX if uncounted.
+  HWY_ALIGN std::array<uint8_t, kChunkRowCount> chunk_;
+};
+
+// Writes the mask of `rows` and the table index of each counted row, and returns their number. Each segment has four
+// `entries`, which are `copy_stride` apart, so that rows of one segment do not wait for each other. An entry has the
+// table index in its low 16 bits and a row count above them, so that one load serves both.
+size_t find_tables(const SegmentInput& input, Range rows, uint64_t* mask, uint16_t* tables, uint64_t* entries,
+                   size_t copy_stride, std::vector<std::pair<uint32_t, uint32_t>>& listed_rows) {
+  constexpr uint64_t kOneRow = uint64_t{1} << 16;
+  SegmentFinder finder(input);
+  const std::array<uint64_t*, 4> copies = {entries, entries + copy_stride, entries + 2 * copy_stride,
+                                           entries + 3 * copy_stride};
+  HWY_ALIGN std::array<uint32_t, kChunkRowCount + RowSelection::kPaddingCount> segments;
+  size_t position = 0;
+  for (size_t row = rows.begin; row < rows.end; row += kChunkRowCount) {
+    const size_t count =
+        finder.find_segments({row, std::min(row + kChunkRowCount, rows.end)}, mask + row / kWordBits, segments.data());
+    uint16_t* const chunk_tables = tables + position;
+    size_t index = 0;
+    for (; index + copies.size() <= count; index += copies.size()) {
+      HWY_UNROLL(4)
+      for (size_t lane = 0; lane < copies.size(); ++lane)
+        chunk_tables[index + lane] = copies[lane][segments[index + lane]] += kOneRow;
+    }
+    for (; index < count; ++index) chunk_tables[index] = entries[segments[index]] += kOneRow;
+    const hn::ScalableTag<uint16_t> tag;
+    for (index = 0; index < count; index += hn::Lanes(tag)) {
+      const auto is_listed = hn::Eq(hn::LoadU(tag, chunk_tables + index), hn::Zero(tag));
+      for (uint64_t bits = hn::BitsFromMask(tag, is_listed); bits != 0; bits &= bits - 1) {
+        const size_t listed_index = index + hwy::Num0BitsBelowLS1Bit_Nonzero64(bits);
+        if (listed_index < count) listed_rows.emplace_back(position + listed_index, segments[listed_index]);
+      }
+    }
+    position += count;
+  }
+  return position;
+}
+
+// Returns a run of `tables` without positions and offsets, whose type is set. The compiler vectorizes the loop.
+TableRun describe_run(std::span<const uint16_t> tables) {
+  uint16_t base_index = UINT16_MAX;
+  uint16_t min_index = UINT16_MAX;
+  uint16_t max_index = 0;
+  for (const uint16_t index : tables) {
+    base_index = std::min<uint16_t>(base_index, index - 1);
+    min_index = std::min(min_index, index);
+    max_index = std::max(max_index, index);
+  }
+  TableRun run{.base_index = std::min(base_index, max_index), .has_listed_rows = min_index == 0};
+  run.max_offset = max_index - run.base_index;
+  if (run.max_offset > UINT8_MAX) run.offsets.emplace<const uint16_t*>();
+  return run;
+}
+
+template <typename Offset>
+void write_offsets(std::span<const uint16_t> tables, uint16_t base_index, Offset* HWY_RESTRICT offsets) {
+  for (size_t index = 0; index < tables.size(); ++index)
+    offsets[index] = static_cast<uint16_t>(std::max(tables[index], base_index) - base_index);
+}
+
+}  // namespace
+}  // namespace exactsplit::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace exactsplit {
+
+HWY_EXPORT(find_tables);
+HWY_EXPORT(describe_run);
+
 namespace {
 
 constexpr size_t kWordBits = 64;
+constexpr size_t kMinBlockRowCount = size_t{1} << 16;
+constexpr size_t kRunSize = 4096;
 
 size_t count_segments(const SegmentInput& input) { return input.table_indices.size(); }
 
 // A block has a count for each segment, so it has at least as many rows.
 size_t get_block_row_count(const SegmentInput& input) {
-  return std::max(size_t{1} << 16, hwy::RoundUpTo(count_segments(input), kWordBits));
+  return std::max(kMinBlockRowCount, hwy::RoundUpTo(count_segments(input), kChunkRowCount));
 }
 
-inline uint32_t find_histogram_index(const SegmentInput& input, size_t row) {
-  return input.histogram_indices[input.row_nodes.empty() ? 0 : input.row_nodes[row]];
-}
+size_t get_offset_bytes(const TableRun& run) { return run.positions.size() << run.offsets.index(); }
 
-// Requires a counted row.
-inline size_t find_segment(const SegmentInput& input, size_t row) {
-  return size_t{find_histogram_index(input, row)} * input.class_count + input.row_classes[row];
-}
-
-// Returns a bit for each of up to kWordBits rows, which is set if the row is counted.
-inline uint64_t find_counted_rows(const SegmentInput& input, size_t first_row, size_t row_count) {
-  std::array<uint8_t, kWordBits> flags{};
-  const auto class_count = static_cast<uint8_t>(input.class_count);
-  for (size_t index = 0; index < row_count; ++index) {
-    flags[index] = find_histogram_index(input, first_row + index) != kUncountedNode ? 1 : 0;
+// Appends the runs of `tables`, and returns the memory of their offsets.
+std::unique_ptr<uint16_t[]> append_runs(std::span<const uint16_t> tables, std::vector<TableRun>& runs) {
+  size_t size_bytes = 0;
+  for (size_t first = 0; first < tables.size(); first += kRunSize) {
+    const size_t size = std::min(kRunSize, tables.size() - first);
+    runs.push_back(HWY_DYNAMIC_DISPATCH(describe_run)(tables.subspan(first, size)));
+    runs.back().positions = {first, first + size};
+    size_bytes += get_offset_bytes(runs.back());
   }
-  for (size_t index = 0; index < row_count; ++index)
-    flags[index] &= input.row_classes[first_row + index] < class_count ? 1 : 0;
-  // The product gathers the lowest bits of eight bytes in its highest byte.
-  constexpr uint64_t kMultiplier = 0x0102040810204080;
-  uint64_t word = 0;
-  for (const uint64_t bytes : std::bit_cast<std::array<uint64_t, kWordBits / 8>>(flags)) {
-    word = word >> 8 | bytes * kMultiplier >> 56 << 56;
+  auto memory = std::make_unique_for_overwrite<uint16_t[]>(hwy::DivCeil(size_bytes, sizeof(uint16_t)));
+  uint16_t* next = memory.get();
+  for (TableRun& run : runs) {
+    const auto store_offsets = [&]<typename Offset>(const Offset*& offsets) {
+      HWY_EXPORT_T(kWriteOffsets, write_offsets<Offset>);
+      HWY_DYNAMIC_DISPATCH_T(kWriteOffsets)
+      (tables.subspan(run.positions.begin, run.positions.size()), run.base_index, reinterpret_cast<Offset*>(next));
+      offsets = reinterpret_cast<Offset*>(next);
+    };
+    std::visit(store_offsets, run.offsets);
+    next += get_offset_bytes(run) / sizeof(uint16_t);
   }
-  return word;
+  return memory;
 }
 
 }  // namespace
 
-std::vector<uint16_t> assign_tables(std::span<const uint64_t> expected_row_counts, size_t stride, size_t max_bytes) {
+std::vector<uint16_t> assign_tables(std::span<const uint64_t> expected_row_counts, uint32_t class_count, size_t stride,
+                                    size_t max_bytes) {
   const size_t max_table_count = std::clamp<size_t>(max_bytes / stride, 1, UINT16_MAX);
   // Fewer than max_table_count segments can exceed this share of the rows.
   const uint64_t row_share = std::reduce(expected_row_counts.begin(), expected_row_counts.end()) / max_table_count;
   std::vector<uint16_t> table_indices(expected_row_counts.size());
   uint16_t table_count = 0;
-  std::ranges::transform(expected_row_counts, table_indices.begin(), [&](uint64_t row_count) {
-    return row_count <= row_share || is_bin_list(row_count, stride) ? 0 : ++table_count;
-  });
+  for (uint32_t class_index = 0; class_index < class_count; ++class_index) {
+    for (size_t segment = class_index; segment < table_indices.size(); segment += class_count) {
+      const uint64_t row_count = expected_row_counts[segment];
+      if (row_count > row_share && !is_bin_list(row_count, stride)) table_indices[segment] = ++table_count;
+    }
+  }
   return table_indices;
 }
 
@@ -69,30 +251,40 @@ RowSegments::RowSegments(const SegmentInput& input)
       blocks_(hwy::DivCeil(input.row_classes.size(), get_block_row_count(input))),
       mask_(hwy::DivCeil(input.row_classes.size(), kWordBits)),
       segments_(count_segments(input)),
-      table_indices_(std::make_unique_for_overwrite<uint16_t[]>(input.row_classes.size())) {}
+      block_offsets_(blocks_.size()) {}
 
 size_t RowSegments::estimate_memory_size(const SegmentInput& input) {
   const size_t row_count = input.row_classes.size();
-  return row_count * sizeof(uint16_t) + row_count / 2 + count_segments(input) * sizeof(Segment);
+  return row_count + row_count / 7 + count_segments(input) * sizeof(Segment);
 }
 
-// A block's table indices begin at its first row until lay_out_segments knows its first position.
-void RowSegments::select_block(const SegmentInput& shared_input, size_t block_index) {
-  const SegmentInput input = shared_input;  // The stores cannot alias a copy.
+size_t RowSegments::get_memory_size() const {
+  return offset_bytes_ + selection_.get_memory_size() + std::span(segments_).size_bytes() +
+         std::span(table_runs_).size_bytes() + std::span(listed_rows_).size_bytes();
+}
+
+void RowSegments::select_block(const SegmentInput& input, size_t block_index) {
+  constexpr size_t kCopyCount = 4;
+  constexpr size_t kMaxCopiedSegmentCount = 1024;
   const size_t begin_row = block_index * get_block_row_count(input);
-  const size_t end_row = std::min(input.row_classes.size(), begin_row + get_block_row_count(input));
-  Block block{.counts = std::vector<uint32_t>(count_segments(input))};
-  uint16_t* const table_indices = &table_indices_[begin_row];
-  uint32_t position = 0;
-  for (size_t first_row = begin_row; first_row < end_row; first_row += kWordBits) {
-    mask_[first_row / kWordBits] = find_counted_rows(input, first_row, std::min(kWordBits, end_row - first_row));
-    for (uint64_t word = mask_[first_row / kWordBits]; word != 0; word &= word - 1, ++position) {
-      const uint32_t segment = find_segment(input, first_row + std::countr_zero(word));
-      ++block.counts[segment];
-      table_indices[position] = input.table_indices[segment];
-      if (input.table_indices[segment] == 0) block.listed_rows.push_back({position, segment});
-    }
+  const Range rows{begin_row, std::min(input.row_classes.size(), begin_row + get_block_row_count(input))};
+  const size_t segment_count = count_segments(input);
+  const size_t copy_stride = segment_count <= kMaxCopiedSegmentCount ? segment_count : 0;
+  thread_local ScratchBuffer<uint64_t> entry_buffer;
+  thread_local ScratchBuffer<uint16_t> table_buffer;
+  const size_t copy_count = copy_stride == 0 ? 1 : kCopyCount;
+  const std::span<uint64_t> entries = entry_buffer.get_span(copy_count * segment_count);
+  for (size_t copy = 0; copy < copy_count; ++copy)
+    std::ranges::copy(input.table_indices, entries.data() + copy * copy_stride);
+  const std::span<uint16_t> tables = table_buffer.get_span(rows.size() + RowSelection::kPaddingCount);
+  Block block{.counts = std::vector<uint32_t>(segment_count)};
+  const size_t count = HWY_DYNAMIC_DISPATCH(find_tables)(input, rows, mask_.data(), tables.data(), entries.data(),
+                                                         copy_stride, block.listed_rows);
+  for (size_t copy = 0; copy < copy_count; ++copy) {
+    for (size_t index = 0; index < segment_count; ++index)
+      block.counts[index] += entries[copy * copy_stride + index] >> 16;
   }
+  block_offsets_[block_index] = append_runs(tables.first(count), block.runs);
   blocks_[block_index] = std::move(block);
 }
 
@@ -107,16 +299,32 @@ void RowSegments::lay_out_segments(const SegmentInput& input) {
   }
   listed_rows_.reserve(listed_count);
   uint32_t first_position = 0;
-  for (size_t index = 0; index < blocks_.size(); ++index) {
-    const auto [counts, listed_rows] = std::exchange(blocks_[index], {});
-    const uint32_t row_count = std::reduce(counts.begin(), counts.end());
-    std::memmove(&table_indices_[first_position], &table_indices_[index * get_block_row_count(input)],
-                 row_count * sizeof(uint16_t));
-    for (const auto [position, segment] : listed_rows)
+  for (const Block& block : std::exchange(blocks_, std::vector<Block>(blocks_.size()))) {
+    for (const auto [position, segment] : block.listed_rows)
       listed_rows_.push_back({first_position + position, list_indices[segment]++});
-    first_position += row_count;
+    for (TableRun run : block.runs) {
+      run.positions = {first_position, first_position + run.positions.size()};
+      first_position = run.positions.end;
+      offset_bytes_ += get_offset_bytes(run);
+      table_runs_.push_back(run);
+    }
   }
   selection_ = RowSelection(std::move(mask_), input.row_classes.size());
 }
 
+void RowSegments::read_table_indices(size_t first_position, std::span<uint16_t> table_indices) const {
+  const Range positions{first_position, first_position + table_indices.size()};
+  auto run = std::ranges::upper_bound(table_runs_, first_position, {}, [](auto& other) { return other.positions.end; });
+  for (; run != table_runs_.end() && run->positions.begin < positions.end; ++run) {
+    const Range part = run->positions.compute_intersection(positions);
+    const auto add_base = [base = run->base_index](uint16_t offset) { return offset == 0 ? 0 : base + offset; };
+    const auto read_offsets = [&](const auto* offsets) {
+      std::ranges::transform(std::span(offsets + (part.begin - run->positions.begin), part.size()),
+                             &table_indices[part.begin - first_position], add_base);
+    };
+    std::visit(read_offsets, run->offsets);
+  }
+}
+
 }  // namespace exactsplit
+#endif

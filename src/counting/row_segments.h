@@ -4,8 +4,10 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <variant>
 #include <vector>
 
+#include "common/range_set.h"
 #include "counting/row_selection.h"
 
 namespace exactsplit {
@@ -19,11 +21,24 @@ struct SegmentInput {
   std::span<const uint32_t> histogram_indices;  // By node index: a histogram index, or kUncountedNode.
   std::span<const uint16_t> table_indices;      // By segment, from assign_tables.
   uint32_t class_count = 0;
+  std::span<const uint8_t> narrow_row_nodes;  // Replaces row_nodes unless it is empty.
 };
 
 // Returns each segment's table index: from 1, or 0 if it has so few rows that listing them costs less. Any result
-// counts any rows correctly. The tables have `stride` bytes each, and at most `max_bytes` in total.
-std::vector<uint16_t> assign_tables(std::span<const uint64_t> expected_row_counts, size_t stride, size_t max_bytes);
+// counts any rows correctly. The tables have `stride` bytes each, and at most `max_bytes` in total. Those of one class
+// are adjacent, so rows in the order of their treatments use few at a time.
+std::vector<uint16_t> assign_tables(std::span<const uint64_t> expected_row_counts, uint32_t class_count, size_t stride,
+                                    size_t max_bytes);
+
+// The table indices of consecutive positions. Each is base_index plus its offset, except that the offset 0 marks a
+// listed row. Offsets take one byte if they fit, because every column reads them from memory again.
+struct TableRun {
+  Range positions;
+  uint16_t base_index = 0;
+  uint16_t max_offset = 0;
+  bool has_listed_rows = false;
+  std::variant<const uint8_t*, const uint16_t*> offsets;
+};
 
 // The counted rows of a shard and their segments (segment_encoding.h). Build it once and count every column with it.
 // A segment with a table has counters. The others are listed: their bins are copied, so their cost follows their
@@ -46,16 +61,21 @@ class RowSegments {
   void select_block(const SegmentInput& input, size_t block_index);
   void lay_out_segments(const SegmentInput& input);
 
-  // Returns a bound of the memory that the finished object takes, without its listed rows.
+  // Returns the memory that the finished object takes if all offsets have one byte, and no row is listed.
   static size_t estimate_memory_size(const SegmentInput& input);
+
+  // Returns the memory that the finished object takes.
+  [[nodiscard]] size_t get_memory_size() const;
 
   [[nodiscard]] const RowSelection& get_selection() const { return selection_; }
   [[nodiscard]] uint32_t get_class_count() const { return class_count_; }
   [[nodiscard]] std::span<const Segment> get_segments() const { return segments_; }
   // Returns the greatest table_index plus 1.
   [[nodiscard]] uint32_t get_table_count() const { return table_count_; }
-  // Returns the table_index of each position.
-  [[nodiscard]] const uint16_t* get_table_indices() const { return table_indices_.get(); }
+  // Returns the runs of all positions, in order.
+  [[nodiscard]] std::span<const TableRun> get_table_runs() const { return table_runs_; }
+  // Writes the table_index of the positions from `first_position`.
+  void read_table_indices(size_t first_position, std::span<uint16_t> table_indices) const;
   // Returns the rows of listed segments, by ascending position.
   [[nodiscard]] std::span<const ListedRow> get_listed_rows() const { return listed_rows_; }
 
@@ -63,6 +83,7 @@ class RowSegments {
   struct Block {
     std::vector<uint32_t> counts;                            // By segment.
     std::vector<std::pair<uint32_t, uint32_t>> listed_rows;  // The position within the block, and the segment.
+    std::vector<TableRun> runs;                              // With positions within the block.
   };
 
   uint32_t class_count_;
@@ -71,7 +92,9 @@ class RowSegments {
   RowSelection selection_;
   std::vector<Segment> segments_;
   uint32_t table_count_ = 1;
-  std::unique_ptr<uint16_t[]> table_indices_;
+  std::vector<TableRun> table_runs_;
+  std::vector<std::unique_ptr<uint16_t[]>> block_offsets_;  // The memory of the runs.
+  size_t offset_bytes_ = 0;
   std::vector<ListedRow> listed_rows_;
 };
 

@@ -6,61 +6,52 @@
 #include <cstring>
 #include <utility>
 
+#include "counting/pending_prefetch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "counting/row_selection.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "counting/compress_lanes-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace {
-namespace hn = hwy::HWY_NAMESPACE;
-
-// Moves the lanes of `vector` whose bits are set to the front. Without AVX-512, Highway derives the shuffle of 16-bit
-// lanes from a smaller table, which takes twice as long (journal/counting.md).
-template <typename Tag>
-HWY_INLINE hn::Vec<Tag> compress_lanes([[maybe_unused]] Tag tag, hn::Vec<Tag> vector, uint64_t bits) {
-#if HWY_TARGET != HWY_SCALAR
-  if constexpr (sizeof(hn::TFromD<Tag>) == 2 && hn::MaxLanes(Tag()) == 8) {
-    alignas(16) static constexpr auto kShuffles = [] {
-      std::array<std::array<uint16_t, 8>, 256> shuffles{};
-      for (uint32_t mask = 0; mask < shuffles.size(); ++mask) {
-        for (uint32_t rest = mask, lane = 0; rest != 0; rest &= rest - 1)
-          shuffles[mask][lane++] = 0x0100 + 0x0202 * std::countr_zero(rest);
-      }
-      return shuffles;
-    }();
-    return hn::TableLookupBytes(vector, hn::Load(tag, kShuffles[bits].data()));
-  }
-#endif
-  return hn::CompressBits(vector, reinterpret_cast<const uint8_t*>(&bits));
-}
 
 template <typename Value>
 size_t compress_values(const uint8_t* mask, size_t first_row, std::span<const Value> values, Value* output) {
-  constexpr size_t kGroupSize = 32;
-  // Older targets compress more than eight 16-bit lanes slowly.
-  const hn::CappedTag<Value, HWY_TARGET <= HWY_AVX3_DL || sizeof(Value) != 2 ? kGroupSize : 8> tag;
-  const auto load_bits = [=](size_t index) {
-    uint64_t bits = 0;
-    std::memcpy(&bits, mask + (first_row + index) / 8, sizeof(bits));
-    return bits >> (first_row + index) % 8;
-  };
-  size_t count = 0;
+  constexpr size_t kGroupSize = 64;
+  const CompressTag<Value> tag;
+  constexpr size_t kLaneCount = hn::MaxLanes(CompressTag<Value>());
+  using MaskWord = hwy::UnsignedFromSize<hwy::DivCeil(kLaneCount, size_t{8})>;
+  Value* end = output;
   size_t index = 0;
-  for (; index + kGroupSize <= values.size(); index += kGroupSize) {
-    const uint64_t group_bits = load_bits(index);
-    HWY_UNROLL(8)
-    for (size_t lane = 0; lane < kGroupSize; lane += hn::Lanes(tag)) {
-      const uint64_t bits = group_bits >> lane & ((uint64_t{1} << hn::Lanes(tag)) - 1);
-      hn::StoreU(compress_lanes(tag, hn::LoadU(tag, &values[index + lane]), bits), tag, output + count);
-      count += hwy::PopCount(bits);
+  const auto compress_until = [&](size_t end_index) {
+    for (; index < end_index; ++index) {
+      *end = values[index];
+      end += mask[(first_row + index) / 8] >> (first_row + index) % 8 & 1;
+    }
+  };
+  compress_until(std::min(values.size(), -first_row % 8));
+  for (const uint8_t* bytes = mask + (first_row + index) / 8; index + kGroupSize <= values.size();
+       index += kGroupSize, bytes += kGroupSize / 8) {
+    HWY_UNROLL(16)
+    for (size_t lane = 0; lane < kGroupSize; lane += kLaneCount) {
+      MaskWord word = 0;
+      std::memcpy(&word, bytes + lane / 8, sizeof(word));
+      const uint64_t bits = word >> lane % 8 & ((uint64_t{1} << kLaneCount) - 1);
+      hn::StoreU(compress_lanes(tag, hn::LoadU(tag, &values[index + lane]), bits), tag, end);
+      end += hwy::PopCount(bits);
     }
   }
-  for (; index < values.size(); ++index) {
-    output[count] = values[index];
-    count += load_bits(index) & 1;
-  }
+  compress_until(values.size());
+  return end - output;
+}
+
+size_t count_set_bits(std::span<const uint64_t> words) {
+  size_t count = 0;
+  for (const uint64_t word : words) count += hwy::PopCount(word);
   return count;
 }
 
@@ -71,11 +62,13 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace exactsplit {
 
+HWY_EXPORT(count_set_bits);
+
 RowSelection::RowSelection(std::vector<uint64_t> mask, size_t row_count)
     : mask_(std::move(mask)), row_count_(row_count) {
-  mask_.push_back(0);  // For unaligned loads.
-  for (const uint64_t word : mask_) selected_count_ += std::popcount(word);
+  selected_count_ = HWY_DYNAMIC_DISPATCH(count_set_bits)(mask_);
   if (!is_sparse()) return;
+  sparse_rows_.reserve(selected_count_);
   for (size_t index = 0; index < mask_.size(); ++index) {
     for (uint64_t word = mask_[index]; word != 0; word &= word - 1) {
       sparse_rows_.push_back(index * 64 + std::countr_zero(word));
@@ -96,24 +89,46 @@ template std::span<const uint16_t> RowSelection::select_values(size_t, std::span
 template std::span<const float> RowSelection::select_values(size_t, std::span<const float>, float*) const;
 template std::span<const double> RowSelection::select_values(size_t, std::span<const double>, double*) const;
 
-void RowSelection::read_bins(const BinColumnView& column, const BinConsumer& consume) const {
+void RowSelection::gather_bins(const BinColumnView& column, Range column_rows, size_t first_row,
+                               const BinConsumer& consume) const {
   alignas(64) BinChunk bins;
-  if (is_sparse()) {
-    for (size_t first = 0; first < selected_count_; first += bins.size()) {
-      const size_t count = std::min(bins.size(), selected_count_ - first);
-      column.gather_bins(std::span(sparse_rows_).subspan(first, count), bins.data());
-      consume({bins.data(), count});
-    }
-    return;
+  alignas(64) std::array<uint32_t, kChunkRowCount> rows;
+  auto next = std::ranges::lower_bound(sparse_rows_, first_row);
+  const auto end = std::ranges::lower_bound(sparse_rows_, first_row + column_rows.size());
+  const uint32_t shift = column_rows.begin - first_row;
+  while (next != end) {
+    const size_t count = std::min<size_t>(rows.size(), end - next);
+    for (size_t index = 0; index < count; ++index) rows[index] = *next++ + shift;
+    column.gather_bins({rows.data(), count}, bins.data());
+    consume({bins.data(), count});
   }
+}
+
+void RowSelection::read_bins(const BinColumnView& column, Range column_rows, size_t first_row,
+                             const BinConsumer& consume) const {
+  if (is_sparse()) return gather_bins(column, column_rows, first_row, consume);
+  alignas(64) BinChunk chunk;
   // Each call of `consume` has a fixed cost, so it gets the selected bins of several chunks.
   alignas(64) std::array<uint16_t, 2 * kChunkRowCount + kPaddingCount> buffer;
   size_t count = 0;
-  for (size_t row = 0; row < row_count_; row += kChunkRowCount) {
-    const std::span<const uint16_t> selected = select_values(row, column.read_chunk(row, bins), &buffer[count]);
+  // While a batch is consumed, the next two are prefetched.
+  const size_t prefetched_row_count = kChunkRowCount * (1 + 2 * row_count_ / std::max<size_t>(1, selected_count_));
+  size_t prefetched_end = column_rows.begin;
+  for (size_t row = column_rows.begin; row < column_rows.end;) {
+    const size_t offset = row % kChunkRowCount;
+    std::span<const uint16_t> bins = column.unpack_chunk(row - offset, chunk).subspan(offset);
+    bins = bins.first(std::min<size_t>(bins.size(), column_rows.end - row));
+    const std::span<const uint16_t> selected =
+        select_values(first_row + (row - column_rows.begin), bins, &buffer[count]);
     const uint16_t* const first = selected.data() - count;
+    row += bins.size();
     count += selected.size();
-    if (count >= kChunkRowCount || row + kChunkRowCount >= row_count_) consume({first, std::exchange(count, 0)});
+    if (count < kChunkRowCount && row < column_rows.end && selected_count_ < row_count_) continue;
+    const size_t prefetched_begin = std::max(row, prefetched_end);
+    prefetched_end = std::min<size_t>(row + prefetched_row_count, column_rows.end);
+    pending_prefetch = column.get_chunk_bytes(prefetched_begin, prefetched_end);
+    consume({first, std::exchange(count, 0)});
+    prefetch_bytes(std::exchange(pending_prefetch, {}));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "common/range_set.h"
 #include "counting/bin_column.h"
 
 namespace exactsplit {
@@ -24,6 +25,9 @@ class RowSelection {
   RowSelection(std::vector<uint64_t> mask, size_t row_count);
 
   [[nodiscard]] size_t get_selected_count() const { return selected_count_; }
+  [[nodiscard]] size_t get_memory_size() const {
+    return std::span(mask_).size_bytes() + std::span(sparse_rows_).size_bytes();
+  }
 
   // Returns the selected ones of `values`, which begin at `first_row`. The result lies in `values` or in `buffer`.
   // Value is uint16_t, float or double.
@@ -31,10 +35,15 @@ class RowSelection {
   std::span<const Value> select_values(size_t first_row, std::span<const Value> values, Value* buffer) const;
 
   // Passes the selected bins of `column` to `consume`, in row order. With few selected rows, time follows their number.
-  void read_bins(const BinColumnView& column, const BinConsumer& consume) const;
+  void read_bins(const BinColumnView& column, const BinConsumer& consume) const {
+    read_bins(column, {0, row_count_}, 0, consume);
+  }
+  // The same for the `column_rows` of `column`, which are the selection's rows from `first_row`.
+  void read_bins(const BinColumnView& column, Range column_rows, size_t first_row, const BinConsumer& consume) const;
 
  private:
   [[nodiscard]] bool is_sparse() const { return selected_count_ < row_count_ / 24; }
+  void gather_bins(const BinColumnView& column, Range column_rows, size_t first_row, const BinConsumer& consume) const;
 
   std::vector<uint64_t> mask_;
   size_t row_count_ = 0;

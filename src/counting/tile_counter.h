@@ -7,16 +7,16 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "counting/counter_increments.h"
 #include "counting/row_segments.h"
 #include "counting/statistic.h"
 #include "encoding/segment_encoding.h"
 
 namespace exactsplit {
 
-inline constexpr uint32_t kNoFrequentBin = UINT32_MAX;
-
-// Counts rows into one set of tables. Its counters have 8 bits, so that those of 32 nodes stay near the L2 cache, and
-// each overflow is logged. It uses thread-local memory. histogram_encoding.h describes its output.
+// Counts rows into one set of tables. Counters have 32 bits if those of a column are few. Otherwise they have 8 bits,
+// so that they stay in the CPU's cache, and each overflow is logged. It uses thread-local memory. histogram_encoding.h
+// describes its output.
 class TileCounter final : public TileAccumulator {
  public:
   // Between shards it holds at most `max_bytes`. Sums of several shards are encoded in `code`.
@@ -28,16 +28,20 @@ class TileCounter final : public TileAccumulator {
  private:
   struct Column {
     uint32_t stride = 0;
+    uint32_t counter_size = 1;              // In bytes.
     uint32_t skipped_bin = kNoFrequentBin;  // It has the rows that a table does not count.
     uint64_t increment_count = 0;           // The sum that the counters and overflows must have.
-    std::span<uint8_t> counters;            // By table index, then bin.
+    uint8_t* counters = nullptr;            // By table index, then bin.
     std::vector<uint32_t> overflows;        // The counter index of each overflow.
     std::vector<size_t> list_offsets;       // For each shard, of its next bin in Scratch::listed_bins.
+
+    [[nodiscard]] size_t get_table_bytes() const { return size_t{stride} * counter_size; }
   };
   struct Scratch;
   static Scratch& get_thread_scratch();
 
   [[nodiscard]] bool can_hold_shard(const RowSegments& segments) const;
+  void select_counter_sizes();
   void allocate_counters(bool is_shared);
   // Returns the tables that had no rows before.
   std::vector<uint32_t> add_row_counts(const RowSegments& segments);

@@ -63,7 +63,7 @@ std::vector<uint16_t> list_table_indices(const JobContext& context, const NodeBa
       task_row_counts.push_back(row_count * nodes.team_size / context.cluster.worker_count);
     }
   }
-  return assign_tables(task_row_counts, HistogramShape{1, nodes.max_bin_count}.get_stride(),
+  return assign_tables(task_row_counts, class_count, HistogramShape{1, nodes.max_bin_count}.get_stride(),
                        get_max_counter_bytes(context));
 }
 
@@ -164,7 +164,8 @@ std::shared_ptr<const RowSegments> NodeCounter::get_segments(RowRange shard, con
   state = nodes.is_shared ? cache.find_or_create_object<SharedSegments>(key, create_state) : create_state().object;
   const auto charge_listed_rows = [&] {
     if (!nodes.is_shared) return;
-    state->listed_row_charge = cache.try_reserve(state->segments.get_listed_rows().size_bytes());
+    const size_t estimate = RowSegments::estimate_memory_size(input);
+    state->listed_row_charge = cache.try_reserve(std::max(estimate, state->segments.get_memory_size()) - estimate);
     if (!state->listed_row_charge) cache.erase_entry(key);
   };
   // No other task helps with unshared segments, so idle threads do.

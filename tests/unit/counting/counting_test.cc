@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "counting/row_routing.h"
 #include "counting/tile_counter.h"
 #include "encoding/histogram_encoding.h"
@@ -35,6 +37,12 @@ class PartitionedRows {
   }
 
   void sort_by_node() { std::ranges::sort(row_nodes_); }
+  void sort_by_treatment(size_t window_row_count) {
+    for (size_t row = 0; row < classes_.size(); row += window_row_count) {
+      std::ranges::stable_sort(std::span(classes_).subspan(row, std::min(window_row_count, classes_.size() - row)), {},
+                               [](uint8_t class_index) { return class_index / 2; });
+    }
+  }
 
   // Returns the number of partials.
   size_t check_counts(const std::vector<uint32_t>& bin_counts, const CountOptions& options) {
@@ -79,7 +87,7 @@ class PartitionedRows {
     for (uint64_t& row_count : row_counts) row_count *= options.expected_row_factor;
     const uint32_t max_bin_count = std::max(options.max_bin_count, std::ranges::max(bin_counts));
     const std::vector<uint16_t> table_indices =
-        assign_tables(row_counts, HistogramShape{1, max_bin_count}.get_stride(), options.max_bytes);
+        assign_tables(row_counts, class_count_, HistogramShape{1, max_bin_count}.get_stride(), options.max_bytes);
     input.table_indices = table_indices;
     TileCounter counter(bin_counts, options.max_bytes, CountCode::kRice);
     std::vector<Bytes> partials;
@@ -125,8 +133,12 @@ TEST_P(CountingTest, MatchesRowByRowCountsWhenCountersOverflow) {
   for (const uint32_t node_count : {1, 3}) {
     PartitionedRows rows(140000, 2, node_count, random_);
     for (const uint32_t bin_count : {2, 64, 257, 4097, 65536}) {
-      for (const uint32_t frequent_percent : {30, 100})
-        rows.check_counts({bin_count}, {.frequent_percent = frequent_percent});
+      // The second limit has room only for 8-bit counters.
+      for (const size_t max_bytes :
+           {size_t{16} << 20, (2 * node_count + 2) * HistogramShape{1, bin_count}.get_stride()}) {
+        for (const uint32_t frequent_percent : {30, 100})
+          rows.check_counts({bin_count}, {.frequent_percent = frequent_percent, .max_bytes = max_bytes});
+      }
     }
   }
 }
@@ -134,6 +146,75 @@ TEST_P(CountingTest, MatchesRowByRowCountsWhenCountersOverflow) {
 TEST_P(CountingTest, MatchesRowByRowCountsForSmallAndEmptyNodesOfManyClasses) {
   PartitionedRows rows(3000, 128, 1024, random_);
   for (const uint32_t node_step : {1, 100}) rows.check_counts({50}, {.node_step = node_step});
+}
+
+// The node counts cross the limits of 32-bit counters, 16-bit indices, 8-bit offsets and 8-bit node indices.
+TEST_P(CountingTest, MatchesRowByRowCountsInTreatmentOrderAndInFileOrder) {
+  for (const uint32_t node_count : {2, 6, 40, 300}) {
+    PartitionedRows rows(150000, 16, node_count, random_);
+    for (const bool is_sorted : {false, true}) {
+      if (is_sorted) rows.sort_by_treatment(50000);
+      for (const uint32_t frequent_percent : {0, 60})
+        rows.check_counts({4097, 5},
+                          {.frequent_percent = frequent_percent, .shard_count = 2, .expected_row_factor = 9});
+    }
+  }
+}
+
+TEST_P(CountingTest, ReturnsTableIndexOfEveryPositionForBothNodeTypes) {
+  constexpr size_t kRowCount = 70001;
+  constexpr uint32_t kClassCount = 6;
+  std::vector<uint8_t> classes = generate_classes(kRowCount, kClassCount, random_);
+  std::ranges::sort(std::span(classes).first(kRowCount / 2));
+  for (const uint32_t node_count : {1, 17, 255, 256}) {
+    std::vector<uint32_t> histogram_indices(node_count);
+    std::iota(histogram_indices.rbegin(), histogram_indices.rend(), 0);
+    if (node_count > 3) histogram_indices[3] = kUncountedNode;
+    std::vector<uint64_t> row_counts(node_count * kClassCount);
+    for (uint64_t& row_count : row_counts) row_count = random_() % 9 * 1000;
+    const std::vector<uint16_t> table_indices = assign_tables(row_counts, kClassCount, 64, SIZE_MAX);
+    std::vector<uint32_t> nodes(kRowCount);
+    std::vector<uint16_t> expected;
+    for (size_t row = 0; row < kRowCount; ++row) {
+      const uint32_t index = histogram_indices[nodes[row] = random_() % node_count];
+      if (index != kUncountedNode && classes[row] < kClassCount)
+        expected.push_back(table_indices[index * kClassCount + classes[row]]);
+    }
+    const std::vector<uint8_t> narrow_nodes(nodes.begin(), nodes.end());
+    for (const SegmentInput& input :
+         {SegmentInput{classes, nodes, histogram_indices, table_indices, kClassCount},
+          SegmentInput{classes, {}, histogram_indices, table_indices, kClassCount, narrow_nodes}}) {
+      const RowSegments segments = build_segments(input);
+      std::vector<uint16_t> actual(segments.get_selection().get_selected_count());
+      for (size_t first = 0; first < actual.size(); first += 3001)
+        segments.read_table_indices(first, std::span(actual).subspan(first, std::min(3001UL, actual.size() - first)));
+      EXPECT_TRUE(actual == expected) << "node_count=" << node_count;
+    }
+  }
+}
+
+TEST_P(CountingTest, ReadsSelectedBinsOfUnalignedColumnRows) {
+  constexpr size_t kRowCount = 6400;
+  const std::vector<uint16_t> bins = generate_bins(7000, 4097, random_);
+  const PackedColumn column(bins, 4097);
+  for (const uint32_t selected_percent : {0, 2, 40, 100}) {
+    std::vector<uint64_t> mask(kRowCount / 64);
+    for (size_t row = 0; row < kRowCount; ++row)
+      mask[row / 64] |= uint64_t{random_() % 100 < selected_percent} << row % 64;
+    const RowSelection selection(mask, kRowCount);
+    for (const Range rows : {Range{0, 5000}, Range{1023, 6001}, Range{1500, 1500}, Range{6990, 7000}}) {
+      const size_t first_row = random_() % 1400;
+      std::vector<uint16_t> expected;
+      for (size_t row = first_row; row < first_row + rows.size(); ++row) {
+        if ((mask[row / 64] >> row % 64 & 1) != 0) expected.push_back(bins[rows.begin + row - first_row]);
+      }
+      std::vector<uint16_t> actual;
+      selection.read_bins(column.view, rows, first_row, [&](std::span<const uint16_t> part) {
+        actual.insert(actual.end(), part.begin(), part.end());
+      });
+      EXPECT_EQ(actual, expected) << "selected_percent=" << selected_percent << " first_row=" << first_row;
+    }
+  }
 }
 
 TEST_P(CountingTest, SumsSeveralShardsIntoOnePartial) {
@@ -164,8 +245,9 @@ TEST_P(CountingTest, ReturnsSeveralPartialsWhenCountsExceedMaxBytes) {
 }
 
 TEST(AssignTablesTest, KeepsTablesWithinMaxBytes) {
-  EXPECT_THAT(assign_tables(std::vector<uint64_t>{9000, 5, 1000, 8000}, 64, 1024), testing::ElementsAre(1, 0, 0, 2));
-  const std::vector<uint16_t> table_indices = assign_tables(std::vector<uint64_t>(70000, 1000), 64, SIZE_MAX);
+  EXPECT_THAT(assign_tables(std::vector<uint64_t>{9000, 5, 1000, 8000}, 1, 64, 1024), testing::ElementsAre(1, 0, 0, 2));
+  EXPECT_THAT(assign_tables(std::vector<uint64_t>(4, 1000), 2, 64, 1024), testing::ElementsAre(1, 3, 2, 4));
+  const std::vector<uint16_t> table_indices = assign_tables(std::vector<uint64_t>(70000, 1000), 1, 64, SIZE_MAX);
   EXPECT_EQ(std::ranges::max(table_indices), 0);
 }
 
