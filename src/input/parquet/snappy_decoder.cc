@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <optional>
 
 #include "input/parquet/hybrid_runs.h"
 
@@ -83,6 +84,9 @@ HWY_INLINE bool try_copy_vectors(const Cursor& cursor, size_t offset, size_t siz
   return true;
 }
 
+constexpr size_t kWindowSize = 1024;
+constexpr size_t kMaxDenseLiteralSize = 16;
+
 // Supposes that each byte is the tag of a kCopy1 or kCopy2, and computes the encoded size of that copy plus that of the
 // literal after it, if any. Finding the next copy then takes one load instead of two dependent tag decodings.
 HWY_INLINE void compute_pair_sizes(const uint8_t* input, size_t count, uint8_t* pair_sizes) {
@@ -98,9 +102,51 @@ HWY_INLINE void compute_pair_sizes(const uint8_t* input, size_t count, uint8_t* 
   }
 }
 
-HWY_INLINE void copy_short_literal(const uint8_t* input, uint8_t* output) {
-  const hn::CappedTag<uint8_t, 32> tag;
-  for (size_t index = 0; index < kMaxShortLiteralSize; index += hn::Lanes(tag)) {
+// For each byte of a window of the input: the pair that begins there, if the byte is a tag. A pair is a kCopy1 or
+// kCopy2 of at most 16 bytes, and the short literal after it, if any. Decoding all bytes with SIMD costs less than
+// decoding only the tags, and finding the next pair then takes one load.
+struct PairTable {
+  alignas(64) std::array<uint8_t, kWindowSize> input_sizes;  // 0 if the element is no such copy, or has the offset 0.
+  alignas(64) std::array<uint8_t, kWindowSize> output_sizes;
+  alignas(64) std::array<uint8_t, kWindowSize> copy_sizes;
+  alignas(64) std::array<uint8_t, kWindowSize> high_offset_bytes;
+  alignas(64) std::array<uint8_t, kWindowSize> pattern_offsets;  // In kPatterns, in bytes.
+};
+
+HWY_INLINE void compute_pairs(const uint8_t* input, size_t count, PairTable& pairs) {
+  const hn::CappedTag<uint8_t, 64> tag;
+  const auto repeat = [&](uint8_t value) HWY_ATTR { return hn::Set(tag, value); };
+  const auto is_below = [&](auto values, uint8_t limit)
+                            HWY_ATTR { return hn::Eq(hn::Min(values, repeat(limit - 1)), values); };
+  for (size_t index = 0; index < count; index += hn::Lanes(tag)) {
+    const auto load_bytes = [&](size_t offset) HWY_ATTR { return hn::LoadU(tag, input + index + offset); };
+    const auto type = hn::And(load_bytes(0), repeat(3));
+    const auto value = hn::ShiftRight<2>(load_bytes(0));
+    const auto is_copy1 = hn::Eq(type, repeat(kCopy1));
+    const auto copy_size =
+        hn::IfThenElse(is_copy1, hn::Add(hn::And(value, repeat(7)), repeat(4)), hn::Add(value, repeat(1)));
+    const auto high_offset_byte = hn::IfThenElse(is_copy1, hn::ShiftRight<3>(value), load_bytes(2));
+    const auto period = hn::IfThenElse(hn::Eq(high_offset_byte, hn::Zero(tag)),
+                                       hn::Min(load_bytes(1), repeat(kVectorSize)), repeat(kVectorSize));
+    const auto is_copy = hn::Or(is_copy1, hn::And(hn::Eq(type, repeat(kCopy2)), is_below(value, kVectorSize)));
+    const auto next_tag = hn::IfThenElse(is_copy1, load_bytes(2), load_bytes(3));
+    const auto has_literal =
+        hn::And(hn::Eq(hn::And(next_tag, repeat(3)), hn::Zero(tag)), is_below(next_tag, 4 * kMaxDenseLiteralSize));
+    const auto literal_size = hn::IfThenElseZero(has_literal, hn::Add(hn::ShiftRight<2>(next_tag), repeat(1)));
+    const auto input_size = hn::Add(hn::Add(type, literal_size), hn::IfThenElse(has_literal, repeat(2), repeat(1)));
+    hn::Store(hn::IfThenElseZero(hn::AndNot(hn::Eq(period, hn::Zero(tag)), is_copy), input_size), tag,
+              &pairs.input_sizes[index]);
+    hn::Store(hn::Add(copy_size, literal_size), tag, &pairs.output_sizes[index]);
+    hn::Store(copy_size, tag, &pairs.copy_sizes[index]);
+    hn::Store(high_offset_byte, tag, &pairs.high_offset_bytes[index]);
+    hn::Store(hn::ShiftLeft<4>(hn::Sub(period, repeat(1))), tag, &pairs.pattern_offsets[index]);
+  }
+}
+
+template <size_t kMaxLiteralSize>
+HWY_INLINE void copy_literal(const uint8_t* input, uint8_t* output) {
+  const hn::CappedTag<uint8_t, kMaxLiteralSize <= 16 ? 16 : 32> tag;
+  for (size_t index = 0; index < kMaxLiteralSize; index += hn::Lanes(tag)) {
     hn::StoreU(hn::LoadU(tag, input + index), tag, output + index);
   }
 }
@@ -141,44 +187,94 @@ HWY_INLINE bool decode_element(Cursor& cursor) {
   return true;
 }
 
+#if HWY_TARGET != HWY_SCALAR
+// Decodes the elements that begin in the next `count` <= kWindowSize bytes, and before `output_limit`. Returns their
+// number, with a pair as one, or nothing if one is invalid.
+HWY_NOINLINE std::optional<size_t> decode_dense_window(Cursor& cursor, size_t count, const uint8_t* output_limit) {
+  const uint8_t* const window = cursor.input;
+  const uint8_t* const output_begin = cursor.output_begin;
+  const auto* const patterns = reinterpret_cast<const uint8_t*>(&kPatterns[1]);
+  PairTable pairs;
+  compute_pairs(window, count, pairs);
+  uint8_t* output = cursor.output;
+  size_t index = 0;
+  size_t element_count = 0;
+  for (; index < count && output < output_limit; ++element_count) {
+    const size_t input_size = pairs.input_sizes[index];
+    const size_t offset = window[index + 1] | size_t{pairs.high_offset_bytes[index]} << 8;
+    if (input_size == 0 || offset > static_cast<size_t>(output - output_begin)) [[unlikely]] {
+      cursor.input = window + index;
+      cursor.output = output;
+      if (!decode_element(cursor)) return std::nullopt;
+      index = cursor.input - window;
+      output = cursor.output;
+      continue;
+    }
+    hn::StoreU(
+        hn::TableLookupBytes(hn::LoadU(kTag, output - offset), hn::Load(kTag, patterns + pairs.pattern_offsets[index])),
+        kTag, output);
+    copy_literal<kMaxDenseLiteralSize>(window + index + 2 + window[index] % 4, output + pairs.copy_sizes[index]);
+    output += pairs.output_sizes[index];
+    index += input_size;
+  }
+  cursor.input = window + index;
+  cursor.output = output;
+  return element_count;
+}
+
+// The same for a window with few pairs, in which a PairTable would cost more than it saves.
+HWY_NOINLINE std::optional<size_t> decode_sparse_window(Cursor& shared_cursor, size_t count,
+                                                        const uint8_t* output_limit) {
+  Cursor cursor = shared_cursor;  // A local copy stays in registers.
+  const uint8_t* const window = cursor.input;
+  alignas(64) std::array<uint8_t, kWindowSize> pair_sizes;
+  compute_pair_sizes(window, count, pair_sizes.data());
+  size_t index = 0;
+  size_t element_count = 0;
+  for (; index < count && cursor.output < output_limit; ++element_count) {
+    const size_t tag = window[index];
+    uint32_t offset_bytes = 0;
+    std::memcpy(&offset_bytes, window + index + 1, sizeof(offset_bytes));
+    const size_t offset = kCopyTags[tag].high_offset_bits | (offset_bytes & kCopyTags[tag].offset_mask);
+    const size_t copy_size = kCopyTags[tag].size;
+    if (copy_size > kVectorSize || tag % 4 == kCopy4 ||
+        offset - 1 >= static_cast<size_t>(cursor.output - cursor.output_begin)) [[unlikely]] {
+      cursor.input = window + index;
+      if (!decode_element(cursor)) return std::nullopt;
+      index = cursor.input - window;
+      continue;
+    }
+    hn::StoreU(load_copy(cursor.output, offset), kTag, cursor.output);
+    cursor.output += copy_size;
+    const size_t literal_index = index + 1 + tag % 4;
+    index += pair_sizes[index];
+    const size_t encoded_literal_size = index - literal_index;
+    if (encoded_literal_size > 1 + kMaxShortLiteralSize) [[unlikely]] {
+      index = literal_index;
+      continue;
+    }
+    copy_literal<kMaxShortLiteralSize>(window + literal_index + 1, cursor.output);
+    cursor.output += encoded_literal_size - (encoded_literal_size > 0);
+  }
+  cursor.input = window + index;
+  shared_cursor = cursor;
+  return element_count;
+}
+#endif
+
 // Decodes all elements but those near the end. Returns false if one is invalid.
 HWY_INLINE bool decode_with_vectors([[maybe_unused]] Cursor& cursor) {
 #if HWY_TARGET != HWY_SCALAR
-  constexpr ptrdiff_t kWindowSize = 1024;
-  alignas(64) std::array<uint8_t, kWindowSize> pair_sizes;
   if (cursor.output_end - cursor.output < kSlackBytes) return true;
   const uint8_t* const output_limit = cursor.output_end - kSlackBytes;
+  // 64-bit values give dense pairs, whose literals fit in one vector.
+  constexpr size_t kMinDenseElementCount = kWindowSize / 9;
+  std::optional<size_t> element_count = 0;
   while (cursor.input_end - cursor.input > kSlackBytes && cursor.output < output_limit) {
-    const uint8_t* const window = cursor.input;
-    const size_t count = std::min(kWindowSize, cursor.input_end - window - kSlackBytes);
-    compute_pair_sizes(window, count, pair_sizes.data());
-    size_t index = 0;
-    while (index < count && cursor.output < output_limit) {
-      const size_t tag = window[index];
-      uint32_t offset_bytes = 0;
-      std::memcpy(&offset_bytes, window + index + 1, sizeof(offset_bytes));
-      const size_t offset = kCopyTags[tag].high_offset_bits | (offset_bytes & kCopyTags[tag].offset_mask);
-      const size_t copy_size = kCopyTags[tag].size;
-      if (copy_size > kVectorSize || tag % 4 == kCopy4 ||
-          offset - 1 >= static_cast<size_t>(cursor.output - cursor.output_begin)) [[unlikely]] {
-        cursor.input = window + index;
-        if (!decode_element(cursor)) return false;
-        index = cursor.input - window;
-        continue;
-      }
-      hn::StoreU(load_copy(cursor.output, offset), kTag, cursor.output);
-      cursor.output += copy_size;
-      const size_t literal_index = index + 1 + tag % 4;
-      index += pair_sizes[index];
-      const size_t encoded_literal_size = index - literal_index;
-      if (encoded_literal_size > 1 + kMaxShortLiteralSize) [[unlikely]] {
-        index = literal_index;
-        continue;
-      }
-      copy_short_literal(window + literal_index + 1, cursor.output);
-      cursor.output += encoded_literal_size - (encoded_literal_size > 0);
-    }
-    cursor.input = window + index;
+    const size_t count = std::min<size_t>(kWindowSize, cursor.input_end - cursor.input - kSlackBytes);
+    element_count = *element_count >= kMinDenseElementCount ? decode_dense_window(cursor, count, output_limit)
+                                                            : decode_sparse_window(cursor, count, output_limit);
+    if (!element_count) return false;
   }
 #endif
   return true;
