@@ -47,7 +47,9 @@ def widen_column(column: pa.ChunkedArray, index: int) -> pa.ChunkedArray:
     return pyarrow.compute.round(column.cast(pa.float64()), 6 if column.null_count else 2) if index % 2 else column
 
 
-def write_mixed_files(program: Path, directory: Path, row_count: int, feature_count: int) -> Path:
+def write_mixed_files(
+    program: Path, directory: Path, row_count: int, feature_count: int, codec: str = "snappy"
+) -> Path:
     """Rewrite realistic files with pyarrow's default dictionaries, small row groups and more types."""
     source_job = generate_loans(program, directory / "source", row_count, feature_count, "--model", "realistic")
     (directory / "data").mkdir(exist_ok=True)
@@ -56,7 +58,8 @@ def write_mixed_files(program: Path, directory: Path, row_count: int, feature_co
         table = pyarrow.parquet.read_table(path)
         features = [widen_column(column, index) for index, column in enumerate(table.columns[:feature_count])]
         table = pa.table(features + table.columns[feature_count:], table.column_names)
-        pyarrow.parquet.write_table(table, directory / "data" / path.name, row_group_size=MIXED_ROW_GROUP_SIZE)
+        output_path = directory / "data" / path.name
+        pyarrow.parquet.write_table(table, output_path, row_group_size=MIXED_ROW_GROUP_SIZE, compression=codec)
         path.unlink()
 
     with ThreadPoolExecutor(4) as executor:  # Each thread holds two copies of a file in memory.

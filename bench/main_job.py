@@ -5,6 +5,8 @@ Exits with an error if a policy's digest differs from the expected one.
 Examples:
     taskset -c 0-15 python bench/main_job.py --other-program old/bin/exactsplit
     taskset -c 0,1 python bench/main_job.py --rows 48000000 --features 120 --memory-limit 3GiB --depth 1 --depth 6
+    taskset -c 0-15 python bench/main_job.py --source zstd --rows 12000000 --features 600 --workers 8 \\
+        --memory-limit 1GiB --mode manifest --other-program old/bin/exactsplit
 """
 
 import argparse
@@ -27,10 +29,11 @@ def add_input_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--features", type=int, default=1000)
     parser.add_argument(
         "--source",
-        choices=["realistic", "loans", "mixed", "numpy"],
+        choices=["realistic", "loans", "mixed", "zstd", "numpy"],
         default="realistic",
         help="realistic (default), loans: `exactsplit generate`; mixed: realistic rows that pyarrow writes in groups "
-        "of 32,000, with dictionaries and 64-bit columns; numpy: NumPy distributions with large effects",
+        "of 32,000, with dictionaries and 64-bit columns; zstd: the same with zstd instead of Snappy; "
+        "numpy: NumPy distributions with large effects",
     )
     parser.add_argument(
         "--criterion",
@@ -47,8 +50,9 @@ def prepare_job(arguments: argparse.Namespace, feature_count: int) -> Path:
         return job
     if arguments.source == "numpy":
         return write_table(directory, create_random_table(arguments.rows, feature_count))
-    if arguments.source == "mixed":
-        return write_mixed_files(arguments.program, directory, arguments.rows, feature_count)
+    if arguments.source in ("mixed", "zstd"):
+        codec = "zstd" if arguments.source == "zstd" else "snappy"
+        return write_mixed_files(arguments.program, directory, arguments.rows, feature_count, codec)
     return generate_loans(arguments.program, directory, arguments.rows, feature_count, "--model", arguments.source)
 
 
