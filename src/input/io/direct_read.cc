@@ -68,6 +68,13 @@ bool is_sample_cached(int descriptor, uint64_t file_size) {
   return true;
 }
 
+bool should_bypass_page_cache(uint64_t file_size, uint64_t job_bytes) {
+  constexpr uint64_t kMinDirectFileSize = uint64_t{256} << 20;
+  // By default the workers take three quarters of the memory, so the page cache could not keep much more.
+  static const uint64_t max_cached_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE) / 8;
+  return file_size >= kMinDirectFileSize || job_bytes > max_cached_bytes;
+}
+
 bool read_if_uncached(int descriptor, uint64_t offset, std::span<char> destination) {
   if (destination.size() < kMinDirectReadSize ||
       is_mostly_cached(descriptor, offset, destination.size()).value_or(true)) {

@@ -110,9 +110,8 @@ class PosixFileReader final : public FileReader {
   }
 
   void read_descriptor(uint64_t offset, std::span<char> destination) const {
-    // Smaller files are left to the page cache, which then serves the next job.
-    constexpr uint64_t kMinDirectFileSize = uint64_t{256} << 20;
-    if (get_size() >= kMinDirectFileSize && !is_in_memory() && read_if_uncached(descriptor_, offset, destination)) {
+    if (should_bypass_page_cache(get_size(), get_counted_bytes()) && !is_in_memory() &&
+        read_if_uncached(descriptor_, offset, destination)) {
       has_read_directly_ = true;
       return;
     }

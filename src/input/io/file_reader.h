@@ -71,6 +71,8 @@ class FileReader {
 
  protected:
   void count_request(size_t size_bytes) const;
+  // Returns what all readers with the same counters have read.
+  [[nodiscard]] uint64_t get_counted_bytes() const { return counters_ ? counters_->byte_count.load() : 0; }
 
  private:
   virtual void read_range(uint64_t offset, std::span<char> destination) const = 0;

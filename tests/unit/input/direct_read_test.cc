@@ -29,5 +29,11 @@ TEST(DirectReadTest, ReadsUnalignedRangesOnlyWhileTheyAreUncached) {
   close(descriptor);
 }
 
+TEST(DirectReadTest, BypassesPageCacheForLargeFilesAndLargeInputs) {
+  EXPECT_FALSE(should_bypass_page_cache(1 << 20, 1 << 20));
+  EXPECT_TRUE(should_bypass_page_cache(1 << 30, 0));
+  EXPECT_TRUE(should_bypass_page_cache(1 << 20, uint64_t{1} << 50));
+}
+
 }  // namespace
 }  // namespace exactsplit
