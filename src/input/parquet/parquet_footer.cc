@@ -96,9 +96,10 @@ LeafChunk parse_chunk(ThriftReader& reader) {
   return chunk;
 }
 
-RowGroup parse_row_group(ThriftReader& reader) {
+RowGroup parse_row_group(ThriftReader& reader, size_t expected_chunk_count) {
   enum : uint8_t { kChunks = 1, kRowCount = 3 };
   RowGroup group;
+  group.chunks.reserve(expected_chunk_count);
   const ThriftIntegers fields = reader.read_struct([&](ThriftField field) {
     if (field != ThriftField{kChunks, ThriftType::kList}) return;
     for (uint64_t count = reader.read_struct_count(); count > 0; --count) group.chunks.push_back(parse_chunk(reader));
@@ -119,7 +120,8 @@ FileMetadata parse_metadata(ByteView bytes) {
     if (field == ThriftField{kWriterName, ThriftType::kBinary}) metadata.writer_name = reader.read_binary();
     if (field != ThriftField{kRowGroups, ThriftType::kList}) return;
     for (uint64_t count = reader.read_struct_count(); count > 0; --count) {
-      metadata.row_groups.push_back(parse_row_group(reader));
+      const size_t chunk_count = metadata.row_groups.empty() ? 0 : metadata.row_groups.back().chunks.size();
+      metadata.row_groups.push_back(parse_row_group(reader, chunk_count));
     }
   });
   if (metadata.encoded_schema.empty()) throw parquet::ParquetException("the schema is missing");

@@ -32,21 +32,30 @@ uint64_t ThriftReader::read_struct_count() {
 }
 
 ByteView ThriftReader::read_encoded_value(ThriftType type) {
-  const ByteView bytes = remaining_;
+  const char* const begin = position_;
   skip_value(type);
-  return bytes.substr(0, bytes.size() - remaining_.size());
+  return {begin, position_};
 }
 
-bool ThriftReader::read_until_other_field(ThriftField& field, ThriftIntegers& integers) {
+[[gnu::flatten]] ThriftIntegers ThriftReader::read_struct() {
+  return read_struct([](ThriftField) {});
+}
+
+bool ThriftReader::read_field_header(ThriftField& field) {
+  const uint8_t header = read_byte();
+  field.type = static_cast<ThriftType>(header & 15);
+  if (field.type == ThriftType::kStop) return false;
+  field.id = header < 16 ? read_integer() : field.id + (header >> 4);
+  return true;
+}
+
+[[gnu::flatten]] bool ThriftReader::read_until_other_field(ThriftField& field, ThriftIntegers& integers) {
   using enum ThriftType;
-  while (true) {
-    const uint8_t header = read_byte();
-    field.type = static_cast<ThriftType>(header & 15);
-    if (field.type == kStop) return false;
-    field.id = header < 16 ? read_integer() : field.id + (header >> 4);
+  while (read_field_header(field)) {
     if (field.type == kByte || field.type > kInt64) return true;
     integers.set_field(field.id, field.type <= kFalse ? static_cast<int64_t>(field.type == kTrue) : read_integer());
   }
+  return false;
 }
 
 ThriftReader::ListHeader ThriftReader::read_list_header() {
@@ -70,12 +79,14 @@ void ThriftReader::skip_value(ThriftType type, int depth) {
   }
 }
 
-void ThriftReader::skip_container(ThriftType type, int depth) {
+[[gnu::flatten, gnu::noinline]] void ThriftReader::skip_container(ThriftType type, int depth) {
   using enum ThriftType;
   if (depth > kMaxSkippedDepth) throw_invalid("containers are nested to depth=", depth);
   if (type == kStruct) {
-    ThriftIntegers integers;
-    for (ThriftField field; read_until_other_field(field, integers);) skip_value(field.type, depth);
+    // A boolean field has its value in its header.
+    for (ThriftField field; read_field_header(field);) {
+      if (field.type > kFalse) skip_value(field.type, depth);
+    }
   } else if (type == kList || type == kSet) {
     for (auto [element_type, count] = read_list_header(); count > 0; --count) skip_value(element_type, depth);
   } else if (type == kMap) {
@@ -90,17 +101,21 @@ void ThriftReader::skip_container(ThriftType type, int depth) {
 }
 
 ByteView ThriftReader::read_bytes(uint64_t size) {
-  if (size > remaining_.size()) throw_truncated(size);
-  const ByteView bytes = remaining_.substr(0, size);
-  remaining_.remove_prefix(size);
-  return bytes;
+  if (size > static_cast<uint64_t>(end_ - position_)) throw_truncated(size);
+  position_ += size;
+  return {position_ - size, size};
 }
 
-uint8_t ThriftReader::read_byte() { return read_bytes(1).front(); }
+uint8_t ThriftReader::read_byte() {
+  if (position_ == end_) throw_truncated(1);
+  return *position_++;
+}
 
 uint64_t ThriftReader::read_varint() {
-  uint64_t value = 0;
-  for (int shift = 0; shift < 64; shift += 7) {
+  uint64_t value = read_byte();
+  if (value < 0x80) return value;
+  value &= 0x7F;
+  for (int shift = 7; shift < 64; shift += 7) {
     const uint64_t byte = read_byte();
     value |= (byte & 0x7F) << shift;
     if (byte < 0x80) return value;
@@ -113,7 +128,7 @@ int64_t ThriftReader::read_integer() {
   return static_cast<int64_t>((zigzag >> 1) ^ -(zigzag & 1));
 }
 
-void ThriftReader::throw_truncated(uint64_t size) {
+[[gnu::noinline]] void ThriftReader::throw_truncated(uint64_t size) {
   is_truncated_ = true;
   throw_invalid("it ends inside a value of size_bytes=", size);
 }

@@ -59,9 +59,9 @@ class ThriftIntegers {
 // (journal/small-files.md). Methods throw parquet::ParquetException for invalid input. Not thread-safe.
 class ThriftReader {
  public:
-  explicit ThriftReader(ByteView bytes) : remaining_(bytes) {}
+  explicit ThriftReader(ByteView bytes) : position_(bytes.data()), end_(bytes.data() + bytes.size()) {}
 
-  [[nodiscard]] ByteView get_remaining() const { return remaining_; }
+  [[nodiscard]] ByteView get_remaining() const { return {position_, end_}; }
   // Returns whether a method has thrown because the bytes ended.
   [[nodiscard]] bool is_truncated() const { return is_truncated_; }
 
@@ -71,16 +71,14 @@ class ThriftReader {
   ThriftIntegers read_struct(FieldReader read_field) {
     ThriftIntegers integers;
     for (ThriftField field; read_until_other_field(field, integers);) {
-      const size_t remaining_size = remaining_.size();
+      const char* const position = position_;
       read_field(field);
-      if (remaining_.size() == remaining_size) skip_value(field.type);
+      if (position_ == position) skip_value(field.type);
     }
     return integers;
   }
 
-  ThriftIntegers read_struct() {
-    return read_struct([](ThriftField) {});
-  }
+  ThriftIntegers read_struct();
 
   // Reads the header of a list of structs, and returns their number.
   uint64_t read_struct_count();
@@ -97,6 +95,7 @@ class ThriftReader {
   // Stores fields in `integers` until it has read the header of a field of another type. Returns false at the end of
   // the struct. `field` holds the previous header, to which ids are relative.
   bool read_until_other_field(ThriftField& field, ThriftIntegers& integers);
+  bool read_field_header(ThriftField& field);
   ListHeader read_list_header();
   void skip_value(ThriftType type, int depth = 0);
   void skip_container(ThriftType type, int depth);
@@ -106,7 +105,9 @@ class ThriftReader {
   int64_t read_integer();
   [[noreturn]] void throw_truncated(uint64_t size);
 
-  ByteView remaining_;
+  // Unlike a size, pointers cannot alias the integers that are stored, so they stay in registers.
+  const char* position_;
+  const char* end_;
   bool is_truncated_ = false;
 };
 
