@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <map>
@@ -50,6 +51,12 @@ std::optional<double> parse_formatted_category(std::string_view text, const Cell
 bool loses_thousands(std::string_view text, const CellRules& rules) {
   return rules.number_format != nullptr && rules.number_format->thousands_separator == '.' && text.ends_with(".000") &&
          rules.normalize_category(text) != text && remove_number_formatting(text, *rules.number_format);
+}
+
+// Returns the first of `count` new elements.
+std::vector<uint32_t>::iterator append_codes(std::vector<uint32_t>& codes, size_t count) {
+  codes.resize(codes.size() + count);
+  return codes.end() - static_cast<ptrdiff_t>(count);
 }
 
 template <typename Value>
@@ -130,7 +137,6 @@ std::optional<double> NumberSink::convert_text(std::string_view text, uint64_t r
 TextSink::TextSink(size_t expected_row_count, CellRules rules, RowPredicate is_ignored)
     : rules_(std::move(rules)), is_ignored_(std::move(is_ignored)) {
   codes_.reserve(expected_row_count);
-  recent_numbers_.fill({kNoNumberBits, kNoCode});
 }
 
 TextColumn TextSink::take_column() {
@@ -142,18 +148,22 @@ TextColumn TextSink::take_column() {
   taken_row_count_ += column.codes.size();
   text_bytes_ = 0;
   codes_by_number_bits_.clear();
-  recent_numbers_.fill({kNoNumberBits, kNoCode});
+  recent_numbers_.clear();
   std::ranges::fill(dictionary_codes_, kNoCode);
   return column;
 }
 
 void TextSink::append_numbers(NumericBatch values) {
+  const size_t cache_size = std::bit_ceil(std::clamp<size_t>(8 * codes_by_number_bits_.size(), 256, 16384));
+  if (recent_numbers_.size() < cache_size) recent_numbers_.assign(cache_size, {kNoNumberBits, kNoCode});
   std::visit(
       [this](auto numbers) {
-        auto code = codes_.insert(codes_.end(), numbers.size(), 0);
+        auto code = append_codes(codes_, numbers.size());
+        auto* const recent_numbers = recent_numbers_.data();
+        const int shift = 64 - std::countr_zero(recent_numbers_.size());
         for (const double number : numbers) {
           const auto bits = std::bit_cast<uint64_t>(number);
-          auto& recent = recent_numbers_[(bits * 0x9E3779B97F4A7C15) >> 56];  // Fibonacci hashing.
+          auto& recent = recent_numbers[((bits ^ bits >> 32) * 0x9E3779B97F4A7C15) >> shift];  // Fibonacci hashing.
           if (recent.first != bits) [[unlikely]]
             recent = {bits, intern_number(number)};
           *code = recent.second != kNoCode ? recent.second
@@ -170,7 +180,7 @@ void TextSink::set_dictionary(std::span<const std::string_view> texts, char /*de
 }
 
 void TextSink::append_indices(std::span<const uint32_t> indices) {
-  auto code = codes_.insert(codes_.end(), indices.size(), 0);
+  auto code = append_codes(codes_, indices.size());
   for (const uint32_t index : indices) {
     uint32_t& text_code = dictionary_codes_[index];
     if (text_code == kNoCode) text_code = intern_text(trim_text(dictionary_[index]));

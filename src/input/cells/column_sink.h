@@ -1,11 +1,11 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <span>
 #include <string_view>
 #include <unordered_map>
 #include <utility>
+#include <vector>
 
 #include "common/error.h"
 #include "input/cells/column_values.h"
@@ -136,7 +136,8 @@ class TextSink final : public ColumnSink {
   std::vector<uint32_t> codes_;
   std::unordered_map<std::string, uint32_t> codes_by_text_;
   std::unordered_map<uint64_t, uint32_t> codes_by_number_bits_;
-  std::array<std::pair<uint64_t, uint32_t>, 256> recent_numbers_;  // A direct-mapped cache of codes_by_number_bits_.
+  // A direct-mapped cache of codes_by_number_bits_, which grows with it. Its size is a power of two.
+  std::vector<std::pair<uint64_t, uint32_t>> recent_numbers_;
   std::span<const std::string_view> dictionary_;
   std::vector<uint32_t> dictionary_codes_;
 };

@@ -3,8 +3,13 @@
 #include <fmt/format.h>
 #include <gmpxx.h>
 
+#include <algorithm>
 #include <array>
+#include <cstring>
+#include <limits>
+#include <optional>
 
+#include "input/cells/integer_conversion.h"
 #include "input/cells/value_text.h"
 
 namespace exactsplit {
@@ -20,14 +25,28 @@ double convert_digits(const std::string& digits, int32_t scale) {
 
 bool is_negative(std::string_view bytes) { return !bytes.empty() && (bytes.front() & 0x80) != 0; }
 
+int64_t load_big_endian(const char* bytes) {
+  uint64_t word = 0;
+  std::memcpy(&word, bytes, sizeof(word));
+  return static_cast<int64_t>(__builtin_bswap64(word));
+}
+
 // Returns nothing if the big-endian two's complement integer needs more than 64 bits.
-std::optional<int64_t> read_int64(std::string_view bytes) {
-  const bool has_sign_bit = is_negative(bytes);
-  while (bytes.starts_with(has_sign_bit ? '\xFF' : '\0')) bytes.remove_prefix(1);
-  if (bytes.size() > sizeof(int64_t)) return std::nullopt;
-  int64_t value = has_sign_bit ? -1 : 0;
-  for (const char byte : bytes) value = value << 8 | static_cast<uint8_t>(byte);
-  return (value < 0) == has_sign_bit ? std::optional(value) : std::nullopt;
+[[gnu::always_inline]] inline std::optional<int64_t> read_int64(std::string_view bytes) {
+  constexpr size_t kWordSize = sizeof(int64_t);
+  if (bytes.size() < kWordSize) {
+    int64_t value = is_negative(bytes) ? -1 : 0;
+    for (const char byte : bytes) value = value << 8 | static_cast<uint8_t>(byte);
+    return value;
+  }
+  const size_t extension_size = bytes.size() - kWordSize;
+  const int64_t value = load_big_endian(&bytes[extension_size]);
+  // The bytes before the last word must repeat its sign.
+  for (size_t offset = 0; offset < extension_size; offset += kWordSize) {
+    const size_t excess_size = kWordSize - std::min(kWordSize, extension_size - offset);
+    if (load_big_endian(&bytes[offset]) >> (8 * excess_size) != value >> 63) return std::nullopt;
+  }
+  return value;
 }
 
 }  // namespace
@@ -44,6 +63,37 @@ double convert_decimal(int64_t unscaled, int32_t scale) {
 double convert_decimal(std::string_view unscaled_bytes, int32_t scale) {
   const std::optional<int64_t> unscaled = read_int64(unscaled_bytes);
   return unscaled ? convert_decimal(*unscaled, scale) : convert_digits(format_unscaled_decimal(unscaled_bytes), scale);
+}
+
+template <typename Integer>
+void convert_decimals(std::span<const Integer> unscaled, int32_t scale, double* output) {
+  if (static_cast<size_t>(scale) < kExactPowersOfTen.size() &&
+      find_magnitude_bit_width(unscaled) <= std::numeric_limits<double>::digits) {
+    return convert_to_doubles(unscaled, kExactPowersOfTen[scale], output);
+  }
+  std::ranges::transform(unscaled, output, [scale](int64_t value) { return convert_decimal(value, scale); });
+}
+
+template void convert_decimals(std::span<const int32_t>, int32_t, double*);
+template void convert_decimals(std::span<const int64_t>, int32_t, double*);
+
+void convert_decimals(std::span<const std::string_view> unscaled_bytes, int32_t scale, double* output) {
+  std::array<int64_t, 256> integers;
+  while (!unscaled_bytes.empty()) {
+    size_t count = 0;
+    for (const size_t max_count = std::min(integers.size(), unscaled_bytes.size()); count < max_count; ++count) {
+      const std::optional<int64_t> integer = read_int64(unscaled_bytes[count]);
+      if (!integer) break;
+      integers[count] = *integer;
+    }
+    if (count > 0) {
+      convert_decimals<int64_t>({integers.data(), count}, scale, output);
+    } else {
+      output[count++] = convert_decimal(unscaled_bytes.front(), scale);
+    }
+    output += count;
+    unscaled_bytes = unscaled_bytes.subspan(count);
+  }
 }
 
 std::string format_unscaled_decimal(std::string_view unscaled_bytes) {

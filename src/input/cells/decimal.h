@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -11,6 +12,11 @@ double convert_decimal(int64_t unscaled, int32_t scale);
 
 // The same for a big-endian two's complement integer of any length.
 double convert_decimal(std::string_view unscaled_bytes, int32_t scale);
+
+// Writes convert_decimal of each of `unscaled` to `output`. Integer is int32_t or int64_t.
+template <typename Integer>
+void convert_decimals(std::span<const Integer> unscaled, int32_t scale, double* output);
+void convert_decimals(std::span<const std::string_view> unscaled_bytes, int32_t scale, double* output);
 
 // Returns the decimal digits of a big-endian two's complement integer.
 std::string format_unscaled_decimal(std::string_view unscaled_bytes);

@@ -11,6 +11,7 @@
 
 #include "input/cells/bin_sink.h"
 #include "input/cells/decimal.h"
+#include "input/cells/integer_conversion.h"
 #include "input/cells/uuid_text.h"
 #include "input/parquet/hybrid_runs.h"
 #include "input/parquet/validity.h"
@@ -66,7 +67,8 @@ class BatchConverter {
   }
 
   void append_values(std::span<const bool> values, const PageBatch& batch) {
-    if (sink_.is_numeric()) return append_converted<float>(values, batch);
+    if (sink_.is_numeric())
+      return append_converted<float>(batch, [&](float* numbers) { std::ranges::copy(values, numbers); });
     texts_ = {"false", "true"};
     publish_dictionary();
     std::ranges::copy(values, indices_.begin());
@@ -86,8 +88,7 @@ class BatchConverter {
         return format_scaled_decimal(fmt::to_string(value), type_.decimal_scale);
       });
     } else if (type_.kind == ParquetKind::kDecimal && !keeps_decimal_digits()) {
-      append_converted<double>(values, batch,
-                               [this](int64_t value) { return convert_decimal(value, type_.decimal_scale); });
+      append_converted<double>(batch, [&](double* numbers) { convert_decimals(values, type_.decimal_scale, numbers); });
     } else if (type_.kind == ParquetKind::kUnsigned) {
       append_integers(std::span(reinterpret_cast<const std::make_unsigned_t<Integer>*>(values.data()), values.size()),
                       batch);
@@ -118,14 +119,14 @@ class BatchConverter {
         return format_scaled_decimal(format_unscaled_decimal(this->get_bytes(value)), type_.decimal_scale);
       });
     } else if (type_.kind == ParquetKind::kDecimal) {
-      append_converted<double>(values, batch, [this](const Binary& value) {
-        return convert_decimal(get_bytes(value), type_.decimal_scale);
-      });
+      list_texts(values);
+      append_converted<double>(batch,
+                               [this](double* numbers) { convert_decimals(texts_, type_.decimal_scale, numbers); });
     } else if (type_.kind == ParquetKind::kUuid) {
       append_as_digits(values, batch, [this](const Binary& value) { return format_uuid(this->get_bytes(value)); });
     } else if (type_.kind == ParquetKind::kFloat16) {
-      append_converted<float>(values, batch, [](const Binary& value) {
-        return arrow::util::Float16::FromLittleEndian(value.ptr).ToFloat();
+      append_converted<float>(batch, [&](float* numbers) {
+        for (const Binary& value : values) *numbers++ = arrow::util::Float16::FromLittleEndian(value.ptr).ToFloat();
       });
     } else {
       set_dictionary(values);
@@ -135,8 +136,7 @@ class BatchConverter {
 
   template <typename Binary>
   void set_dictionary(std::span<const Binary> values) {
-    texts_.clear();
-    for (const Binary& value : values) texts_.push_back(get_bytes(value));
+    list_texts(values);
     publish_dictionary();
   }
 
@@ -150,6 +150,13 @@ class BatchConverter {
   }
 
  private:
+  template <typename Binary>
+  void list_texts(std::span<const Binary> values) {
+    texts_.reserve(values.size() + 1);  // With room for the text of a null.
+    texts_.resize(values.size());
+    std::ranges::transform(values, texts_.begin(), [this](const Binary& value) { return this->get_bytes(value); });
+  }
+
   template <typename Value>
   std::span<Value> select_rows(std::span<Value> values, const PageBatch& batch) {
     values = values.subspan(batch.skipped_row_count);
@@ -191,24 +198,21 @@ class BatchConverter {
     sink_.append_timestamps(select_rows(std::span(timestamps), batch));
   }
 
-  template <typename Number, typename Value, typename Conversion = std::identity>
-  void append_converted(std::span<const Value> values, const PageBatch& batch, Conversion convert = {}) {
+  // `write_numbers` receives the array for the non-null rows' numbers.
+  template <typename Number, typename Conversion>
+  void append_converted(const PageBatch& batch, Conversion write_numbers) {
     alignas(64) BatchArray<Number> numbers;
-    for (size_t index = 0; index < values.size(); ++index) numbers[index] = static_cast<Number>(convert(values[index]));
-    append_values(std::span<const Number>(numbers.data(), values.size()), batch);
+    write_numbers(numbers.data());
+    append_values(std::span<const Number>(numbers.data(), batch.valid_count), batch);
   }
 
   template <typename Integer>
   void append_integers(std::span<const Integer> values, const PageBatch& batch) {
-    std::make_unsigned_t<Integer> magnitude_bits = 0;
-    for (const Integer value : values) {
-      magnitude_bits |= std::is_signed_v<Integer> ? value ^ (value >> (8 * sizeof(Integer) - 1)) : value;
-    }
-    const int bit_width = std::bit_width(magnitude_bits);
+    const int bit_width = find_magnitude_bit_width(values);
     if (bit_width <= std::numeric_limits<float>::digits) {
-      append_converted<float>(values, batch, [](Integer value) { return static_cast<int32_t>(value); });
+      append_converted<float>(batch, [&](float* numbers) { convert_to_floats(values, numbers); });
     } else if (bit_width <= std::numeric_limits<double>::digits || sink_.is_numeric()) {
-      append_converted<double>(values, batch);
+      append_converted<double>(batch, [&](double* numbers) { convert_to_doubles(values, 1, numbers); });
     } else {
       append_as_digits(values, batch);
     }

@@ -155,6 +155,16 @@ TEST_F(ParquetTest, KeepsDictionaryValuesThatFloat32CannotHold) {
   EXPECT_EQ(read_numbers(open_dataset(), "y"), (Numbers{0.5, 0, 0.5, 0.1}));
 }
 
+TEST_F(ParquetTest, BinsMissingValuesOfDeclaredAndUndeclaredColumnsAsMissing) {
+  const auto values = parse_array(arrow::int64(), "[1, -999, null, 0, -999]");
+  write_file("a.parquet", encode_parquet({{"x", values}, {"y", values}, {"z", values}},
+                                         PropertiesBuilder().disable_dictionary("y")->build()));
+  for (const char* name : {"x", "y", "z"}) job_.settings.missing_values[name] = {"-999"};
+  job_.settings.types["z"] = {.kind = TypeKind::kNumber};
+  for (const char* name : {"x", "y", "z"})
+    EXPECT_EQ(read_numbers(open_dataset(), name), (Numbers{1, kMissing, kMissing, 0, kMissing})) << name;
+}
+
 TEST_F(ParquetTest, ReadsDeltaAndByteStreamEncodings) {
   check_random_ranges(arrow::float32(),
                       PropertiesBuilder().disable_dictionary()->encoding(parquet::Encoding::BYTE_STREAM_SPLIT));

@@ -1,8 +1,12 @@
 #include <gmock/gmock.h>
+#include <gmpxx.h>
 #include <parquet/exception.h>
 
 #include <numeric>
 
+#include "input/cells/decimal.h"
+#include "input/cells/integer_conversion.h"
+#include "input/cells/value_text.h"
 #include "input/csv/delimiter_search.h"
 #include "input/parquet/hybrid_runs.h"
 #include "input/parquet/validity.h"
@@ -38,6 +42,7 @@ TEST_P(InputKernelTest, ExpandsValuesToTheSetBits) {
     check_expansion<float>(bitmap, row_count);
     check_expansion<double>(bitmap, row_count);
     check_expansion<uint32_t>(bitmap, row_count);
+    check_expansion<uint16_t>(bitmap, row_count);
   }
 }
 
@@ -81,6 +86,53 @@ TEST_P(InputKernelTest, LooksUpPrefixOfIndicesInSmallDictionary) {
     const size_t count = look_up_in_registers(dictionary, indices, values.data());
     EXPECT_TRUE(dictionary.size() > 2 || count + kIndexPadding > indices.size());
     for (size_t position = 0; position < count; ++position) ASSERT_EQ(values[position], dictionary[indices[position]]);
+  }
+}
+
+TEST_P(InputKernelTest, LooksUpPrefixOfIndicesInSmallDictionaryOfBins) {
+  for (std::vector<uint16_t> dictionary = {65535}; dictionary.size() < 70; dictionary.push_back(random_())) {
+    std::vector<uint32_t> indices(101);
+    for (uint32_t& index : indices) index = random_() % dictionary.size();
+    std::vector<uint16_t> bins(indices.size());
+    const size_t count = look_up_in_registers(dictionary, indices, bins.data());
+    EXPECT_TRUE(dictionary.size() > 2 || count > indices.size() / 2);
+    for (size_t position = 0; position < count; ++position) ASSERT_EQ(bins[position], dictionary[indices[position]]);
+  }
+}
+
+TEST_P(InputKernelTest, RoundsIntegersOfEveryWidthToNearest) {
+  for (int bit_width = 0; bit_width < 64; ++bit_width) {
+    std::vector<int64_t> values(1 + random_() % 100);
+    for (int64_t& value : values)
+      value = static_cast<int64_t>(uint64_t{random_()} << 32 ^ random_()) >> (63 - bit_width);
+    values[random_() % values.size()] = INT64_MIN >> (63 - bit_width);
+    ASSERT_EQ(find_magnitude_bit_width<int64_t>(values), bit_width);
+    std::vector<double> numbers(values.size());
+    convert_to_doubles<int64_t>(values, 1, numbers.data());
+    EXPECT_EQ(numbers, std::vector<double>(values.begin(), values.end())) << bit_width;
+    if (bit_width > 24) continue;
+    std::vector<float> floats(values.size());
+    convert_to_floats<int64_t>(values, floats.data());
+    EXPECT_EQ(floats, std::vector<float>(values.begin(), values.end())) << bit_width;
+  }
+}
+
+TEST_P(InputKernelTest, ConvertsDecimalsOfEveryLengthAsTheirDigitsParse) {
+  for (size_t size = 1; size <= 32; ++size) {
+    const auto scale = static_cast<int32_t>(random_() % 26);
+    const size_t max_used_size = size % 2 == 0 ? size : std::min<size_t>(size, 6);
+    std::vector<std::string> encodings(300);
+    std::vector<double> expected;
+    for (std::string& bytes : encodings) {
+      bytes.assign(size - 1 - random_() % max_used_size, random_() % 2 == 0 ? '\0' : '\xFF');
+      while (bytes.size() < size) bytes.push_back(static_cast<char>(random_()));
+      mpz_class integer = static_cast<int8_t>(bytes.front());
+      for (const char byte : bytes.substr(1)) integer = integer * 256 + static_cast<uint8_t>(byte);
+      expected.push_back(parse_number(integer.get_str() + "e-" + std::to_string(scale)).value());
+    }
+    std::vector<double> numbers(encodings.size());
+    convert_decimals(std::vector<std::string_view>(encodings.begin(), encodings.end()), scale, numbers.data());
+    EXPECT_EQ(numbers, expected) << size;
   }
 }
 
