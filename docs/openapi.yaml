@@ -243,6 +243,30 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Document"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/prepared:
+    get:
+      operationId: list_prepared_data
+      summary: List the prepared data of the pool's workers by input, largest first
+      responses:
+        "200": {$ref: "#/components/responses/PreparedData"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/prepared/drop:
+    post:
+      operationId: drop_prepared_data
+      summary: Remove the prepared data of one input or of all, and list what was removed. Objects in outputs remain
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              additionalProperties: false
+              properties:
+                id: {type: string, pattern: "^(all|[0-9a-f]{16})$"}
+      responses:
+        "200": {$ref: "#/components/responses/PreparedData"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/policies:
     get:
       operationId: list_policy_results
@@ -328,6 +352,36 @@ components:
     JobId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{24}$"}}
     Digest: {name: digest, in: path, required: true, schema: {$ref: "#/components/schemas/Digest"}}
   responses:
+    PreparedData:
+      description: Prepared data by input
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [inputs, unreachable_workers]
+            properties:
+              unreachable_workers: {type: array, items: {type: string}}
+              inputs:
+                type: array
+                items:
+                  type: object
+                  required: [id, input, size_bytes, block_count, worker_count, use_time_ms, outputs]
+                  properties:
+                    id: {type: string}
+                    input: {type: string, description: The input.paths of the job that wrote the blocks}
+                    size_bytes: {type: integer, description: On the workers' disks}
+                    block_count: {type: integer}
+                    worker_count: {type: integer}
+                    use_time_ms: {type: [integer, "null"]}
+                    outputs:
+                      type: array
+                      items:
+                        type: object
+                        required: [uri, manifest, size_bytes]
+                        properties:
+                          uri: {type: string}
+                          manifest: {type: string}
+                          size_bytes: {type: integer}
     Status:
       description: The job's status
       content:
@@ -358,7 +412,7 @@ components:
       additionalProperties: false
       properties:
         job: {$ref: "#/components/schemas/Job"}
-        kind: {enum: [train, freeze, describe, profile, evaluate, apply, diff], default: train}
+        kind: {enum: [train, freeze, prepare, describe, profile, evaluate, apply, diff], default: train}
         parameters:
           type: object
           default: {}
@@ -378,7 +432,7 @@ components:
             allow_drift: {type: boolean, default: false, description: "apply: accept severe drift"}
             fail_on_violation: {type: boolean, default: false, description: "apply: refuse a violated fraction constraint"}
             keys: {type: array, minItems: 1, items: {type: string}, description: "apply, required: columns to copy"}
-            output: {type: string, description: "apply, required: an absolute directory or an s3:// prefix"}
+            output: {type: string, description: "apply, required, and prepare: an absolute directory or an s3:// prefix"}
         request_id: {type: string, minLength: 1, maxLength: 256}
         worker_count: {type: integer, minimum: 0, maximum: 65536, default: 0}
     Status:

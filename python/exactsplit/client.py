@@ -9,6 +9,7 @@ import secrets
 import time
 import warnings
 from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import Any
 
 import pandas as pd
@@ -28,6 +29,7 @@ JOB_ID_SIZE = 24
 ACCESS_DENIED_TIMEOUT = 10
 MAX_STATUS_WORKER_COUNT = 3
 STATUS_KEYS = [field.name for field in dataclasses.fields(JobStatus)]
+PREPARED_INPUT_KEYS = ["id", "input", "size_bytes", "block_count", "worker_count", "use_time_ms", "outputs"]
 # These members of `progress` increase when a job advances.
 POSITION_KEYS = ["step_index", "finished_tile_count", "fraction", "activity_count"]
 
@@ -68,20 +70,29 @@ class Client:
         Repeating a `request_id` returns the same job, with a warning. A `worker_count` of 0 selects as many workers
         as help the job.
         """
-        document = load_job(job)
-        body = {"job": document, "request_id": request_id or secrets.token_hex(12), "worker_count": worker_count}
-        if (live_count := len(self.discover_workers())) < worker_count:
-            warnings.warn(f"worker_count={worker_count} exceeds the cluster's {live_count} live workers", stacklevel=2)
-        status = self._transport.request_json("/v1/jobs" + self._submit_listing(document, request_id), body)
-        self._transport.confirm_job(status["id"])
-        if request_id and status.get("is_repeated"):
-            warnings.warn(
-                f"request_id={request_id!r} was submitted before, so this returns the earlier job {status['id']} and "
-                "its outcome; to read the input again, use a new request_id",
-                stacklevel=2,
-            )
-        self._job_file_paths[status["id"]] = list_input_paths({}, job)
-        return str(status["id"])
+        return self._submit_request(job, request_id, worker_count)
+
+    def prepare_data(
+        self, job: JobArgument, *, output: PathArgument | None = None, worker_count: int = 0
+    ) -> dict[str, Any]:
+        """Stores the job's binned rows on the workers, and also in `output`, a shared directory or an s3:// prefix.
+
+        Returns a summary. Later jobs should cite its `manifest`.
+        """
+        parameters = {}
+        if output is not None:
+            parameters["output"] = str(output) if URI_PATTERN.match(str(output)) else str(Path(output).resolve())
+        job_id = self._submit_request(job, None, worker_count, kind="prepare", parameters=parameters)
+        self._wait_for_success(job_id)
+        return dict(self._transport.request_json(_get_job_path(job_id, "/result")))
+
+    def list_prepared_data(self) -> pd.DataFrame:
+        """Returns one row for each input, largest first."""
+        return _convert_prepared_inputs(self._transport.request_json("/v1/prepared"))
+
+    def drop_prepared_data(self, input_id: str) -> pd.DataFrame:
+        """Removes the blocks of an `id` of list_prepared_data, or of "all". Returns the removed rows of that list."""
+        return _convert_prepared_inputs(self._transport.request_json("/v1/prepared/drop", {"id": input_id}))
 
     def create_inventory(self, job: JobArgument) -> str:
         """Stores the job's files as a worker lists them, and returns the digest to set as `input.inventory`."""
@@ -112,12 +123,7 @@ class Client:
 
     def wait_for_job(self, job_id: str) -> JobResult:
         """Raises RefusedError if the job is refused, and ExactsplitError if it fails or is cancelled."""
-        self.discover_workers()
-        status = self._wait_for_outcome(job_id)
-        if status.state == "refused":
-            raise RefusedError(status.error)
-        if status.state != "succeeded":
-            raise ExactsplitError(f"job {job_id} has state {status.state}: {status.error}")
+        status = self._wait_for_success(job_id)
         if status.kind != "train":
             raise RefusedError(f"job {job_id} has no policy: kind={status.kind!r}, expected 'train'")
         content = self._transport.request_bytes(_get_job_path(job_id, "/result"))
@@ -153,6 +159,31 @@ class Client:
         self._transport.add_addresses(addresses)
         return addresses
 
+    def _submit_request(self, job: JobArgument, request_id: str | None, worker_count: int, **members: Any) -> str:
+        document = load_job(job)
+        body = {"job": document, "request_id": request_id or secrets.token_hex(12), "worker_count": worker_count}
+        if (live_count := len(self.discover_workers())) < worker_count:
+            warnings.warn(f"worker_count={worker_count} exceeds the cluster's {live_count} live workers", stacklevel=3)
+        status = self._transport.request_json("/v1/jobs" + self._submit_listing(document, request_id), body | members)
+        self._transport.confirm_job(status["id"])
+        if request_id and status.get("is_repeated"):
+            warnings.warn(
+                f"request_id={request_id!r} was submitted before, so this returns the earlier job {status['id']} and "
+                "its outcome; to read the input again, use a new request_id",
+                stacklevel=3,
+            )
+        self._job_file_paths[status["id"]] = list_input_paths({}, job)
+        return str(status["id"])
+
+    def _wait_for_success(self, job_id: str) -> JobStatus:
+        self.discover_workers()
+        status = self._wait_for_outcome(job_id)
+        if status.state == "refused":
+            raise RefusedError(status.error)
+        if status.state != "succeeded":
+            raise ExactsplitError(f"job {job_id} has state {status.state}: {status.error}")
+        return status
+
     def _submit_listing(self, document: dict[str, Any], request_id: str | None) -> str:
         """Returns the query of the job's submission, which holds or names this machine's listing of its plain paths."""
         if not _needs_listing(document):
@@ -162,7 +193,7 @@ class Client:
         except RefusedError as error:
             if self._program is not None:
                 raise
-            warnings.warn(f"a worker lists input.paths instead of this machine: {error}", stacklevel=3)
+            warnings.warn(f"a worker lists input.paths instead of this machine: {error}", stacklevel=4)
             return ""
         try:
             output = run_program(program, ["listing", "/dev/stdin"], json.dumps(document).encode()).stdout
@@ -219,6 +250,12 @@ class Client:
                     f"job {job_id} made no progress for {self._timeout} s: state={status.state}, {status.progress}"
                 )
         return status
+
+
+def _convert_prepared_inputs(response: dict[str, Any]) -> pd.DataFrame:
+    for address in response["unreachable_workers"]:
+        warnings.warn(f"worker {address} does not answer, so its blocks are omitted", stacklevel=3)
+    return pd.DataFrame(response["inputs"], columns=PREPARED_INPUT_KEYS)
 
 
 def _needs_listing(document: dict[str, Any]) -> bool:

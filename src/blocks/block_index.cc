@@ -147,8 +147,9 @@ uint64_t BlockIndex::get_input_bytes(uint64_t input_id) const {
 ColumnGroupSet BlockIndex::get_column_groups(uint64_t stripe) const {
   ColumnGroupSet groups;
   if (const auto found = stripes_.find(stripe); found != stripes_.end()) {
-    for (const BlockLocation& location : found->second | std::views::values)
-      groups.set(location.entry.column_group % groups.size());
+    for (const BlockLocation& location : found->second | std::views::values) {
+      if (location.entry.column_group != kNoColumnGroup) groups.set(location.entry.column_group % groups.size());
+    }
   }
   return groups;
 }

@@ -5,6 +5,9 @@
 
 namespace exactsplit {
 
+// Of a block that belongs to no column, such as a row order.
+inline constexpr uint32_t kNoColumnGroup = UINT32_MAX;
+
 // Names a block. Both parts are opaque bytes, and together they must name everything that decides the block's content,
 // including its format: blocks outlive jobs, processes and releases.
 struct BlockKey {
@@ -12,8 +15,9 @@ struct BlockKey {
   std::string stripe;
   // The column and its edges, or any other data about the stripe's rows.
   std::string column;
-  // Does not identify the block. Workers report which column groups of a stripe they have.
-  uint32_t column_group = 0;
+  // Does not identify the block. Workers report which groups of a stripe they have, and shared storage has an object
+  // for each.
+  uint32_t column_group = kNoColumnGroup;
 };
 
 }  // namespace exactsplit

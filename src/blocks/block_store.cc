@@ -368,6 +368,7 @@ ColumnGroupSet BlockStore::get_column_groups(ByteView stripe) const {
 
 void BlockStore::record_cached_block(const BlockKey& key) {
   constexpr uint64_t kMinCachedStripeBytes = uint64_t{64} << 10;
+  if (key.column_group == kNoColumnGroup) return;
   const std::lock_guard lock(mutex_);
   if (cached_column_groups_.size() > options_.memory_bytes / kMinCachedStripeBytes) cached_column_groups_.clear();
   ColumnGroupSet& groups = cached_column_groups_[hash_key_part(key.stripe)];

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <cstring>
 #include <mutex>
 
+#include "blocks/block_archive.h"
 #include "blocks/block_store.h"
 
 namespace exactsplit {
@@ -17,6 +20,27 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kInitialWriteWait{1000};
 constexpr int kWriteWaitDivisor = 10;
 constexpr std::chrono::seconds kPreparationWriteTimeout{10};
+
+// The archive transfers whole column groups, which is wasted if they cannot be kept.
+constexpr uint64_t kTypicalGroupBytes = 3 * kMebibyte;
+
+struct Recording {
+  bool keeps_contents = false;
+  std::vector<RecordedBlock> blocks;
+};
+
+thread_local Recording* current_recording = nullptr;
+
+// `new_content` is null for a block that existed.
+void record_block(const BlockKey& key, uint64_t size_bytes, const SharedBuffer& new_content = nullptr) {
+  if (current_recording == nullptr) return;
+  std::vector<RecordedBlock>& blocks = current_recording->blocks;
+  auto block = std::ranges::find_if(blocks, [&](const RecordedBlock& other) {
+    return other.key.column == key.column && other.key.stripe == key.stripe;
+  });
+  if (block == blocks.end()) block = blocks.insert(block, {key, size_bytes});
+  if (new_content) *block = {key, size_bytes, true, current_recording->keeps_contents ? new_content : nullptr};
+}
 
 CacheKey get_cache_key(const BlockKey& key) {
   return {fmt::format("{}{}/{}{}", kBlockCachePrefix, key.stripe.size(), key.stripe, key.column)};
@@ -52,6 +76,28 @@ struct JobBlocks::Implementation {
     return content;
   }
 
+  SharedBuffer find_local_block(const BlockKey& key, BlockMemory memory) {
+    if (SharedBuffer content = find_in_cache(key)) return content;
+    const SharedBuffer content = store != nullptr ? store->read_block(usage, key, cache) : nullptr;
+    return content ? keep_block(key, content, memory) : nullptr;
+  }
+
+  bool can_keep_block(uint64_t size_bytes) {
+    return cache.can_keep_in_memory(size_bytes) ||
+           (is_persistent() ? store->can_insert_block(usage, size_bytes) : cache.can_keep_on_disk(size_bytes));
+  }
+
+  std::shared_ptr<BlockArchive> get_archive() {
+    const std::lock_guard lock(archive_mutex);
+    return archive;
+  }
+
+  // Returns the archive if the block may be fetched from it.
+  std::shared_ptr<BlockArchive> find_archive(const BlockKey& key) {
+    const std::shared_ptr<BlockArchive> found = get_archive();
+    return found && found->may_contain_block(key) && can_keep_block(kTypicalGroupBytes) ? found : nullptr;
+  }
+
   JobCache& cache;
   BlockStore* const worker_store;
   BlockStore* const store = worker_store != nullptr && worker_store->is_enabled() ? worker_store : nullptr;
@@ -60,6 +106,8 @@ struct JobBlocks::Implementation {
   InputLabel label;
   bool is_preparation = false;
   BlockUsage usage;
+  std::mutex archive_mutex;
+  std::shared_ptr<BlockArchive> archive;
   std::atomic<Clock::rep> waited_ticks = 0;
   std::atomic<uint64_t> read_bytes = 0;
   std::atomic<uint64_t> written_bytes = 0;
@@ -80,29 +128,57 @@ void JobBlocks::configure_job(const BlockJobOptions& options) {
     job.label = create_input_label(options.input_paths);
     job.is_preparation = options.is_preparation;
     job.usage.replaces_unused_blocks = options.is_preparation;
+    if (!options.archive_uri.empty()) open_archive(options.archive_uri);
   });
+}
+
+std::shared_ptr<BlockArchive> JobBlocks::open_archive(const std::string& uri) {
+  Implementation& job = *implementation_;
+  const std::lock_guard lock(job.archive_mutex);
+  return job.archive = std::make_shared<BlockArchive>(uri, job.cache);
+}
+
+std::vector<RecordedBlock> JobBlocks::record_blocks(bool keeps_contents, const std::function<void()>& function) {
+  Recording recording{keeps_contents};
+  const std::unique_ptr<Recording, void (*)(Recording*)> guard(&recording,
+                                                               [](Recording*) { current_recording = nullptr; });
+  current_recording = &recording;
+  function();
+  return std::move(recording.blocks);
 }
 
 SharedBuffer JobBlocks::insert_block(const BlockKey& key, Buffer content, BlockMemory memory) {
   Implementation& job = *implementation_;
   if (job.worker_store != nullptr && !job.is_preparation) job.worker_store->record_cached_block(key);
-  if (!job.is_persistent())
-    return job.cache.insert_buffer(get_cache_key(key), std::move(content), SpillPolicy::kAllowed);
-  // Filling the memory costs page faults, and a temporary worker exits after its preparation.
-  if (job.store->is_temporary()) memory = BlockMemory::kBypass;
-  SharedBuffer kept = job.keep_block(key, std::make_shared<Buffer>(std::move(content)), memory);
-  job.write_block(key, kept);
+  SharedBuffer kept;
+  if (job.is_persistent()) {
+    // Filling the memory costs page faults, and a temporary worker exits after its preparation.
+    kept = job.keep_block(key, std::make_shared<Buffer>(std::move(content)),
+                          job.store->is_temporary() ? BlockMemory::kBypass : memory);
+    job.write_block(key, kept);
+  } else {
+    kept = job.cache.insert_buffer(get_cache_key(key), std::move(content), SpillPolicy::kAllowed);
+  }
+  record_block(key, kept->size(), kept);
   return kept;
 }
 
 SharedBuffer JobBlocks::find_block(const BlockKey& key, BlockMemory memory) {
   Implementation& job = *implementation_;
-  SharedBuffer content = job.find_in_cache(key);
-  if (!content && job.store != nullptr) {
-    content = job.store->read_block(job.usage, key, job.cache);
-    if (content) content = job.keep_block(key, content, memory);
+  SharedBuffer content = job.find_local_block(key, memory);
+  if (const std::shared_ptr<BlockArchive> archive = content ? nullptr : job.find_archive(key)) {
+    archive->import_group(key, [&](const ArchivedBlock& block) {
+      Buffer buffer = job.cache.allocate_buffer(block.content.size());
+      std::memcpy(buffer.data(), block.content.data(), block.content.size());
+      SharedBuffer kept = insert_block(block.key, std::move(buffer));
+      if (block.key.stripe == key.stripe && block.key.column == key.column) content = std::move(kept);
+    });
   }
-  if (content) job.read_bytes += content->size();
+  // Another thread may have imported it meanwhile.
+  if (!content && job.get_archive()) content = job.find_local_block(key, memory);
+  if (!content) return nullptr;
+  job.read_bytes += content->size();
+  record_block(key, content->size());
   return content;
 }
 
@@ -110,13 +186,20 @@ void JobBlocks::prefetch_block(const BlockKey& key) {
   Implementation& job = *implementation_;
   const CacheKey cache_key = get_cache_key(key);
   if (job.cache.contains_entry(cache_key)) return job.cache.prefetch_buffer(cache_key);
-  if (job.store != nullptr) job.store->prefetch_block(job.usage, key, job.cache);
+  if (get_stored_size(key)) {
+    if (!job.is_preparation) job.store->prefetch_block(job.usage, key, job.cache);
+  } else if (const std::shared_ptr<BlockArchive> archive = job.find_archive(key)) {
+    archive->prefetch_group(key);
+  }
 }
 
 bool JobBlocks::contains_block(const BlockKey& key) {
-  Implementation& job = *implementation_;
-  if (job.store != nullptr && job.store->use_block(job.usage, key)) return true;
-  return job.is_preparation ? job.find_in_cache(key) != nullptr : job.cache.contains_entry(get_cache_key(key));
+  if (const std::optional<uint64_t> size_bytes = get_stored_size(key)) {
+    record_block(key, *size_bytes);
+    return true;
+  }
+  if (current_recording != nullptr) return find_block(key) != nullptr;
+  return implementation_->cache.contains_entry(get_cache_key(key)) || implementation_->find_archive(key);
 }
 
 void JobBlocks::erase_block(const BlockKey& key) {
@@ -125,12 +208,7 @@ void JobBlocks::erase_block(const BlockKey& key) {
   if (job.store != nullptr) job.store->erase_block(key);
 }
 
-bool JobBlocks::can_keep_block(uint64_t size_bytes) {
-  Implementation& job = *implementation_;
-  return job.cache.can_keep_in_memory(size_bytes) ||
-         (job.is_persistent() ? job.store->can_insert_block(job.usage, size_bytes)
-                              : job.cache.can_keep_on_disk(size_bytes));
-}
+bool JobBlocks::can_keep_block(uint64_t size_bytes) { return implementation_->can_keep_block(size_bytes); }
 
 std::optional<uint64_t> JobBlocks::get_stored_size(const BlockKey& key) {
   Implementation& job = *implementation_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -11,12 +12,21 @@
 
 namespace exactsplit {
 
+class BlockArchive;
 class BlockStore;
 
 struct BlockJobOptions {
   std::vector<std::string> input_paths;  // Users list and drop blocks by these.
   // The job exists to store blocks. It waits for the disk, and its blocks outlive a temporary worker.
   bool is_preparation = false;
+  std::string archive_uri;  // Missing blocks are fetched from there, unless it is empty.
+};
+
+struct RecordedBlock {
+  BlockKey key;
+  uint64_t size_bytes = 0;
+  bool is_new = false;
+  SharedBuffer content;  // Of a new block, if requested.
 };
 
 struct BlockCounters {
@@ -51,14 +61,21 @@ class JobBlocks {
   // Starts to read the block if it is not in memory. Call it for all of the next task's blocks, in the order of use.
   void prefetch_block(const BlockKey& key);
 
-  // Returns whether find_block will probably succeed, without I/O. Like a find, it protects the block from eviction
-  // while this job runs.
+  // Returns whether find_block will probably succeed, without waiting for I/O. Like a find, it protects the block from
+  // eviction while this job runs.
   [[nodiscard]] bool contains_block(const BlockKey& key);
 
   void erase_block(const BlockKey& key);
 
   // Returns whether a new block of `size_bytes` would now be kept, in memory or on disk.
   [[nodiscard]] bool can_keep_block(uint64_t size_bytes);
+
+  // Replaces the archive of BlockJobOptions. Throws as open_store does.
+  std::shared_ptr<BlockArchive> open_archive(const std::string& uri);
+
+  // Returns the distinct blocks that `function` inserts or finds present on this thread. Meanwhile contains_block first
+  // fetches a block from the archive, so that it is exact.
+  static std::vector<RecordedBlock> record_blocks(bool keeps_contents, const std::function<void()>& function);
 
   // Returns the block's size if it is in the store, or queued for it.
   [[nodiscard]] std::optional<uint64_t> get_stored_size(const BlockKey& key);

@@ -15,6 +15,7 @@
 #include "jobs/inspect/describe_program.h"
 #include "jobs/inspect/profile_program.h"
 #include "jobs/memory/memory_demand.h"
+#include "jobs/prepare/prepare_program.h"
 #include "jobs/train/train_program.h"
 #include "model/cell_rules.h"
 #include "model/job.h"
@@ -52,6 +53,10 @@ constexpr std::array kProgramKinds = {
                 validate_freeze_request,
                 create_freeze_program,
                 {.freezes_columns = true, .counts_histograms = false}},
+    ProgramKind{"prepare",
+                validate_prepare_request,
+                create_prepare_program,
+                {.freezes_columns = true, .counts_histograms = false, .moves_blocks = true}},
     ProgramKind{"describe", validate_describe_request, create_describe_program},
     ProgramKind{"profile", validate_profile_request, create_profile_program},
     ProgramKind{

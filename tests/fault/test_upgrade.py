@@ -1,5 +1,6 @@
 """Workers of two releases share a store, and never a plan."""
 
+import json
 import os
 import shutil
 import signal
@@ -150,6 +151,29 @@ def test_other_release_does_not_harm_job_whose_workers_are_lost(
             assert not has_joined_plan(other_worker)
         worker = deployment.start_worker()
         assert other_worker.wait_for_result(job_path) == worker.run_job(job)
+
+
+def test_other_release_does_not_harm_preparation_whose_worker_is_lost(tmp_path, file_faults, other_program):
+    pyarrow.parquet.write_table(create_table(), tmp_path / "part.parquet")
+    with Deployment(tmp_path) as deployment, ThreadPoolExecutor(1) as executor:
+        acceptor = deployment.start_worker(launcher=file_faults.launcher)
+        other_worker = deployment.start_worker(program=other_program)
+        submission = {"job": create_job(input={"paths": [str(tmp_path / "part.parquet")]}), "kind": "prepare"}
+        with file_faults.enable_fault("stop_after_link", "*/plans/*"):
+            executor.submit(acceptor.send_request, "POST", "/v1/jobs", submission)
+            file_faults.wait_for_injection("stop_after_link")
+            acceptor.process.kill()
+            acceptor.process.wait()
+        (job,) = other_worker.request_document("/v1/jobs")["jobs"]
+        successor = deployment.start_worker("--listen", acceptor.address, program=other_program)
+        assert successor.request_document(f"/v1/jobs/{job['id']}?wait_ms=5000")["state"] in (
+            "queued",
+            "waiting",
+            "running",
+            "succeeded",
+        )
+        summary = json.loads(deployment.start_worker().wait_for_result(f"/v1/jobs/{job['id']}"))
+        assert (summary["row_count"], summary["unstored_bytes"]) == (1200, 0)
 
 
 def test_resumes_job_with_index_key_of_release_0_3_0(tmp_path):

@@ -7,6 +7,7 @@ namespace exactsplit {
 
 void add_init_command(CommandLine parent);
 void add_run_command(CommandLine parent);
+void add_prepare_command(CommandLine parent);
 void add_submit_command(CommandLine parent);
 void add_status_command(CommandLine parent);
 void add_result_command(CommandLine parent);
@@ -30,6 +31,7 @@ void add_worker_command(CommandLine parent);
 // Declares the commands whose code uses neither Arrow nor the store.
 inline void add_client_commands(CommandLine program) {
   add_run_command(program);
+  add_prepare_command(program);
   add_submit_command(program);
   add_status_command(program);
   add_result_command(program);

@@ -39,16 +39,6 @@ struct ApplyParameters {
   bool allows_drift = false;
 };
 
-std::string parse_output(const JsonField& field) {
-  const std::string& output = field.get_string();
-  if (output.starts_with(kS3Scheme)) {
-    parse_s3_uri(output);
-  } else if (!output.starts_with('/') || output.find('\0') != std::string::npos) {
-    field.throw_unexpected("an absolute path or an s3:// URI");
-  }
-  return output;
-}
-
 ApplyParameters parse_parameters(const nlohmann::json& document) {
   const JsonField field(document, "parameters");
   field.check_keys(
@@ -278,6 +268,16 @@ JobOutput create_apply_output(const Bytes& summary) {
   JobOutput output{.result = summary};
   for (const char* key : {"row_count", "filtered_row_count", "file_count", "policy"})
     output.details[key] = document.at(key);
+  return output;
+}
+
+std::string parse_output(const JsonField& field) {
+  const std::string& output = field.get_string();
+  if (output.starts_with(kS3Scheme)) {
+    parse_s3_uri(output);
+  } else if (!output.starts_with('/') || output.find('\0') != std::string::npos) {
+    field.throw_unexpected("an absolute path or an s3:// URI");
+  }
   return output;
 }
 

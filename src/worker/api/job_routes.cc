@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include "blocks/archive_records.h"
 #include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "common/release.h"
@@ -61,18 +62,27 @@ JobRecord parse_submission(ByteView body) {
   return record;
 }
 
-// Throws kRefused for every error that can be found without reading the input. Sets record.output_volume.
+// Throws kRefused for every error that can be found without reading the input. Sets record.output_volume and
+// record.archive_uri.
 void validate_submission(ApiContext& context, JobRecord& record, SubmissionMemory& memory) {
   const Job job = parse_job(record.job_document);
   check_grouped_literals(record.job_document, job);
+  // Of a job that freezes its edges, all input is read anyway.
+  std::future<std::string> archive_uri;
+  if (job.manifest && get_program_traits(record.kind).freezes_columns) {
+    archive_uri = std::async(std::launch::async | std::launch::deferred, find_archive_uri,
+                             std::ref(context.services.store), *job.manifest, create_input_label(job.input.paths).id);
+  }
   auto manifest = job.manifest ? memory.load_manifest(*job.manifest, ManifestContent::kWithoutEdges) : nullptr;
   validate_request(record.kind, record.parameters, job, manifest.get());
   manifest.reset();  // Releases its memory, which the policies' manifests may need.
   check_submitted_policies(context, record.parameters, memory);
-  if (get_program_traits(record.kind).writes_output)
+  if (const ProgramTraits& traits = get_program_traits(record.kind);
+      traits.writes_output || (traits.moves_blocks && record.parameters.contains("output")))
     record.output_volume = validate_apply_output(context, job, record.parameters.at("output"));
   memory.run_with_file_list(
       [&](FileListMemory& list_memory) { context.services.inventory_service.validate_input(job, list_memory); });
+  if (archive_uri.valid()) record.archive_uri = archive_uri.get();
 }
 
 std::shared_ptr<const JobRecord> find_record(ApiContext& context, const std::string& job_id,

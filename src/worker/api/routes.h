@@ -33,6 +33,7 @@ void add_job_routes(HttpServer& server, ApiContext& context);
 void add_trace_routes(HttpServer& server, ApiContext& context);
 void add_manifest_routes(HttpServer& server, ApiContext& context);
 void add_inventory_routes(HttpServer& server, ApiContext& context);
+void add_prepared_routes(HttpServer& server, ApiContext& context);
 void add_worker_routes(HttpServer& server, ApiContext& context);
 void add_metrics_route(HttpServer& server, ApiContext& context);
 

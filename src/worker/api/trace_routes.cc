@@ -1,12 +1,9 @@
-#include <numeric>
-
-#include "common/io_task_runner.h"
 #include "worker/api/handler.h"
+#include "worker/api/peer_responses.h"
 #include "worker/api/request_memory.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/relay/peer_client.h"
-#include "worker/runtime/log.h"
 #include "worker/runtime/not_found_error.h"
 #include "worker/tasks/timeline.h"
 
@@ -19,9 +16,6 @@ constexpr uint64_t kMaxWorkerEventCount = 20'000;
 constexpr uint64_t kMaxEventBytes = 128;
 // A trace takes at most this fraction of --memory-limit.
 constexpr uint64_t kMemoryDivisor = 16;
-// A first connection can take seconds, so many requests wait at once, each with its own thread and TLS buffers.
-constexpr uint64_t kMaxConcurrentRequestCount = 128;
-constexpr uint64_t kMemoryLimitPerRequest = uint64_t{4} << 20;
 
 HttpResponse get_own_events(ApiContext& context, const HttpRequest& request) {
   Timeline timeline = context.engine.get_timeline(request.path_parameters.at("job_id"),
@@ -31,31 +25,6 @@ HttpResponse get_own_events(ApiContext& context, const HttpRequest& request) {
   return {.body = format_trace_events(
               std::move(timeline), get_query_integer(request, {"event_count", 0, 0, kMaxWorkerEventCount}), origin_time,
               get_query_integer(request, {"process_id", 1, 1, UINT32_MAX}), context.options.identity.api_address)};
-}
-
-// Appends fetch(index) to `body` for each index below `count`, and returns the indices that fail. Failed requests are
-// repeated once, and then as long as a repetition succeeds.
-std::vector<size_t> append_responses(size_t count, size_t concurrent_count, const std::function<Bytes(size_t)>& fetch,
-                                     Bytes& body) {
-  std::vector<size_t> indices(count);
-  std::iota(indices.begin(), indices.end(), 0);
-  std::mutex mutex;
-  for (size_t previous_count = SIZE_MAX, round = 0; round < 2 || indices.size() < previous_count; ++round) {
-    const std::vector<size_t> pending_indices = std::exchange(indices, {});
-    previous_count = pending_indices.size();
-    IoTaskRunner(concurrent_count).run_parallel(pending_indices.size(), [&](size_t position) {
-      try {
-        const Bytes response = fetch(pending_indices[position]);
-        const std::lock_guard lock(mutex);
-        body += response;
-      } catch (const Error& error) {
-        log_debug({}, "cannot fetch a worker's trace: {}", error.what());
-        const std::lock_guard lock(mutex);
-        indices.push_back(pending_indices[position]);
-      }
-    });
-  }
-  return indices;
 }
 
 HttpResponse get_trace(ApiContext& context, const HttpRequest& request) {
@@ -81,9 +50,9 @@ HttpResponse get_trace(ApiContext& context, const HttpRequest& request) {
                                                        {"process_id", std::to_string(index + 1)}}});
   };
   nlohmann::json unreachable_workers = nlohmann::json::array();
-  const uint64_t request_count =
-      std::min(kMaxConcurrentRequestCount, context.options.memory_limit / kMemoryLimitPerRequest);
-  for (const size_t index : append_responses(workers.size(), request_count, fetch_events, response.body))
+  const auto append_events = [&](const Bytes& events) { response.body += events; };
+  for (const size_t index :
+       collect_responses(workers.size(), context.options.memory_limit, fetch_events, append_events))
     unreachable_workers.push_back(workers[index].api_address);
   if (response.body.ends_with(',')) response.body.pop_back();
   response.body += fmt::format(R"(],"otherData":{}}})",

@@ -133,6 +133,7 @@ Bytes encode_job_record(const JobRecord& record) {
   if (!record.request_digest.empty()) document["request_digest"] = record.request_digest;
   if (record.default_reader_version != 0) document["default_reader_version"] = record.default_reader_version;
   if (!record.output_volume.mount_point.empty()) document["output_volume"] = record.output_volume;
+  if (!record.archive_uri.empty()) document["archive_uri"] = record.archive_uri;
   if (!record.listing.empty()) document["listing"] = record.listing;
   if (!record.listing_refusal.empty()) document["listing_refusal"] = record.listing_refusal;
   // A refusal may quote a name that is not UTF-8.
@@ -156,6 +157,7 @@ JobRecord decode_job_record(ByteView bytes, RecordContent content) {
     record.request_digest = document.value("request_digest", "");
     record.default_reader_version = document.value("default_reader_version", 0U);
     record.output_volume = document.value("output_volume", Volume());
+    record.archive_uri = document.value("archive_uri", "");
     record.listing = document.value("listing", "");
     record.listing_refusal = document.value("listing_refusal", "");
     if (content == RecordContent::kWithoutDocuments) record.job_document = record.parameters = nullptr;

@@ -39,6 +39,7 @@ struct JobRecord {
   std::string pool_id;
   uint32_t default_reader_version = kLatestReaderVersion;  // That release's, or 0 in those records.
   Volume output_volume;                                    // Of an apply job that writes to a directory.
+  std::string archive_uri;  // Where `prepare` has kept blocks of the cited manifest, if it has.
   // At most one is set, and only if the job has plain paths, cites no inventory and is of release 0.6.0 or later.
   std::string listing;          // A ListingToken: the files that those paths mean.
   std::string listing_refusal;  // Why the acceptor could not list them.

@@ -1,0 +1,213 @@
+#include "blocks/block_archive.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <utility>
+
+#include "blocks/segment_format.h"
+#include "common/hash.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr ByteView kObjectFormat = "blocks 1\n";
+constexpr std::chrono::seconds kRequestTimeout{10};
+constexpr std::chrono::seconds kPrefetchLifetime{5};
+constexpr int kMaxFailureCount = 3;
+// Of the cache, for each prefetched group of about 3 MiB.
+constexpr uint64_t kCacheBytesPerPrefetch = 96 * kMebibyte;
+constexpr uint64_t kMaxPrefetchCount = 32;
+
+std::string get_stripe_prefix(const BlockKey& key) { return fmt::format("{:016x}/", hash_key_part(key.stripe)); }
+
+std::string get_group_prefix(const BlockKey& key) {
+  return fmt::format("{}{}-", get_stripe_prefix(key), key.column_group);
+}
+
+std::string get_object_name(std::span<const BlockKey> keys) {
+  uint64_t checksum = 0;
+  for (const BlockKey& key : keys) checksum += hash_key_part(key.column);
+  return fmt::format("{}{:016x}", get_group_prefix(keys.front()), checksum);
+}
+
+bool is_ready(const auto& future, std::chrono::seconds timeout = {}) {
+  return future.wait_for(timeout) == std::future_status::ready;
+}
+
+}  // namespace
+
+Bytes encode_block_object(std::span<const ArchivedBlock> blocks) {
+  ByteWriter writer;
+  writer.write_raw(kObjectFormat);
+  for (const ArchivedBlock& block : blocks) {
+    writer.write_string(block.key.stripe);
+    writer.write_string(block.key.column);
+    writer.write_fixed(block.key.column_group);
+    writer.write_string(block.content);
+  }
+  return writer.take_bytes();
+}
+
+std::vector<ArchivedBlock> decode_block_object(ByteView bytes) {
+  if (!bytes.starts_with(kObjectFormat))
+    throw_internal("cannot decode blocks: expected the format {:?}", kObjectFormat);
+  std::vector<ArchivedBlock> blocks;
+  for (ByteReader reader(bytes.substr(kObjectFormat.size())); !reader.is_at_end();) {
+    blocks.push_back({{Bytes(reader.read_string()), Bytes(reader.read_string()), reader.read_fixed<uint32_t>()},
+                      reader.read_string()});
+  }
+  return blocks;
+}
+
+struct BlockArchive::Remote {
+  [[nodiscard]] bool is_usable() const { return failure_count < kMaxFailureCount; }
+
+  void report_failure(std::string_view reason, int count) {
+    failure_count += count;
+    if (has_logged_failure.exchange(true)) return;
+    spdlog::warn("cannot read prepared data at {}: {}; its bins are computed from the input", uri, reason);
+  }
+
+  void list_stripe(const std::string& prefix) {
+    try {
+      const std::vector<StoreEntry> entries = store->probe_prefix(prefix);
+      const std::lock_guard lock(mutex);
+      for (const StoreEntry& entry : entries) names.insert(entry.key);
+      ++(entries.empty() ? absent_stripe_count : present_stripe_count);
+    } catch (const std::exception& error) {
+      report_failure(error.what(), 1);
+    }
+  }
+
+  std::vector<std::string> find_names(const std::string& prefix) {
+    const std::lock_guard lock(mutex);
+    std::vector<std::string> found;
+    for (auto name = names.lower_bound(prefix); name != names.end() && name->starts_with(prefix); ++name)
+      found.push_back(*name);
+    return found;
+  }
+
+  std::vector<Bytes> download_group(const std::string& prefix) {
+    std::vector<Bytes> objects;
+    for (const std::string& name : find_names(prefix)) {
+      try {
+        if (std::optional<Bytes> object = store->get_without_barrier(name)) {
+          decode_block_object(*object);
+          objects.push_back(std::move(*object));
+          continue;
+        }
+      } catch (const std::exception& error) {
+        report_failure(error.what(), convert_to_error(error).get_kind() == ErrorKind::kUnavailable ? 1 : 0);
+      }
+      const std::lock_guard lock(mutex);
+      names.erase(name);
+    }
+    return objects;
+  }
+
+  const std::string uri;
+  const std::unique_ptr<Store> store = open_store(uri);
+  std::mutex mutex;
+  std::set<std::string> names;
+  std::atomic<uint64_t> present_stripe_count = 0;
+  std::atomic<uint64_t> absent_stripe_count = 0;
+  std::atomic<int> failure_count = 0;
+  std::atomic<bool> has_logged_failure = false;
+};
+
+BlockArchive::BlockArchive(const std::string& uri, JobCache& cache) : cache_(cache), remote_(new Remote{uri}) {}
+
+std::shared_future<void> BlockArchive::start_listing(const std::string& stripe_prefix) {
+  std::shared_future<void>& listing = listings_[stripe_prefix];
+  if (listing.valid()) return listing;
+  const auto task = std::make_shared<std::packaged_task<void()>>(
+      [remote = remote_, stripe_prefix] { remote->list_stripe(stripe_prefix); });
+  listing = task->get_future();
+  cache_.run_in_background([task] { (*task)(); });
+  return listing;
+}
+
+// Background tasks start in order, so the listing never waits for a thread behind the download.
+BlockArchive::Download BlockArchive::start_download(const BlockKey& key) {
+  const std::string prefix = get_group_prefix(key);
+  const auto task = std::make_shared<std::packaged_task<std::vector<Bytes>()>>(
+      [remote = remote_, prefix, listing = start_listing(get_stripe_prefix(key))] {
+        return is_ready(listing, kRequestTimeout) ? remote->download_group(prefix) : std::vector<Bytes>();
+      });
+  Download download{prefix, Clock::now(), task->get_future()};
+  cache_.run_in_background([task] { (*task)(); });
+  return download;
+}
+
+bool BlockArchive::may_contain_block(const BlockKey& key) {
+  const std::string prefix = get_group_prefix(key);
+  const std::lock_guard lock(mutex_);
+  if (!remote_->is_usable() || imported_prefixes_.contains(prefix)) return false;
+  if (is_ready(start_listing(get_stripe_prefix(key)))) return !remote_->find_names(prefix).empty();
+  return remote_->present_stripe_count >= remote_->absent_stripe_count;
+}
+
+void BlockArchive::prefetch_group(const BlockKey& key) {
+  if (!may_contain_block(key)) return;
+  const std::string prefix = get_group_prefix(key);
+  const std::lock_guard lock(mutex_);
+  if (imports_.contains(prefix) || std::ranges::count(prefetches_, prefix, &Download::prefix) != 0) return;
+  if (prefetches_.size() >=
+      std::clamp<uint64_t>(cache_.get_capacity_bytes() / kCacheBytesPerPrefetch, 1, kMaxPrefetchCount)) {
+    if (Clock::now() < prefetches_.front().start_time + kPrefetchLifetime) return;
+    prefetches_.pop_front();
+  }
+  prefetches_.push_back(start_download(key));
+}
+
+void BlockArchive::import_group(const BlockKey& key, const Importer& import_block) {
+  const std::string prefix = get_group_prefix(key);
+  std::unique_lock lock(mutex_);
+  if (!remote_->is_usable()) return;
+  if (is_ready(start_listing(get_stripe_prefix(key))) && remote_->find_names(prefix).empty()) {
+    prefetches_.remove_if([&](const Download& download) { return download.prefix == prefix; });
+    return;
+  }
+  std::once_flag& import = imports_[prefix];
+  lock.unlock();
+  std::call_once(import, [&] {
+    lock.lock();
+    const auto prefetch = std::ranges::find(prefetches_, prefix, &Download::prefix);
+    const Download download = prefetch != prefetches_.end() ? *prefetch : start_download(key);
+    if (prefetch != prefetches_.end()) prefetches_.erase(prefetch);
+    lock.unlock();
+    try {
+      if (!is_ready(download.objects, kRequestTimeout))
+        throw_unavailable("no response within {} s", kRequestTimeout.count());
+      for (const Bytes& object : download.objects.get())
+        std::ranges::for_each(decode_block_object(object), import_block);
+    } catch (const std::exception& error) {
+      remote_->report_failure(error.what(), 1);
+    }
+    lock.lock();
+    imported_prefixes_.insert(prefix);
+  });
+}
+
+bool BlockArchive::contains_object(std::span<const BlockKey> keys) {
+  std::unique_lock lock(mutex_);
+  const std::shared_future<void> listing = start_listing(get_stripe_prefix(keys.front()));
+  lock.unlock();
+  return is_ready(listing, kRequestTimeout) && !remote_->find_names(get_object_name(keys)).empty();
+}
+
+std::function<void()> BlockArchive::create_upload(std::span<const ArchivedBlock> blocks) {
+  std::vector<BlockKey> keys;
+  for (const ArchivedBlock& block : blocks) keys.push_back(block.key);
+  return [remote = remote_, name = get_object_name(keys),
+          object = std::make_shared<const Bytes>(encode_block_object(blocks))] {
+    remote->store->overwrite(name, *object);
+    const std::lock_guard names_lock(remote->mutex);
+    remote->names.insert(name);
+  };
+}
+
+}  // namespace exactsplit

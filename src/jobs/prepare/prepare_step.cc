@@ -1,0 +1,222 @@
+#include "jobs/prepare/prepare_step.h"
+
+#include <algorithm>
+#include <future>
+#include <map>
+#include <ranges>
+#include <utility>
+
+#include "blocks/block_archive.h"
+#include "blocks/job_blocks.h"
+#include "common/canonical_json.h"
+#include "common/io_task_runner.h"
+#include "input/dataset.h"
+#include "jobs/apply/output_timeout.h"
+#include "model/job.h"
+#include "step/counter_step.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr size_t kMaxTileColumnCount = 8;
+constexpr int kMaxAttemptCount = 3;
+constexpr uint64_t kPartialBytes = 64;
+constexpr std::chrono::seconds kUploadTimeout{60};
+
+Bytes encode_totals(const PreparedTotals& totals) {
+  return encode_counters({totals.stored_bytes, totals.unstored_bytes, totals.new_bytes, totals.uploaded_bytes});
+}
+
+struct PrepareTile {
+  std::vector<const ManifestColumn*> columns;
+  TileLayout layout;
+};
+
+// Second copies come last, so they take only the room that is left.
+std::vector<PrepareTile> plan_prepare_tiles(const JobContext& context, ColumnSpan columns) {
+  std::map<uint32_t, std::vector<const ManifestColumn*>> groups;
+  for (const ManifestColumn* column : columns)
+    groups[context.dataset->get_column_group(column->name)].push_back(column);
+  std::vector<PrepareTile> tiles;
+  for (const bool is_second_copy : {false, true}) {
+    if (is_second_copy && context.cluster.row_group_width == 1) break;
+    for (const auto& [group, group_columns] : groups) {
+      for (size_t index = 0; index < group_columns.size(); ++index) {
+        if (index % kMaxTileColumnCount == 0) {
+          tiles.push_back({.layout = {.group_index = static_cast<uint32_t>(tiles.size()),
+                                      .partial_bytes = kPartialBytes,
+                                      .is_stealable = false,
+                                      .column_group = group,
+                                      .is_second_copy = is_second_copy}});
+        }
+        tiles.back().columns.push_back(group_columns[index]);
+      }
+    }
+  }
+  return tiles;
+}
+
+void run_uploads(const std::string& uri, const Volume& volume, const std::vector<std::function<void()>>& uploads) {
+  if (!is_uri(uri) && is_volume_missing(volume, uri)) {
+    throw_unavailable("cannot write to {}: this worker has no volume mounted at {}", quote_text(uri),
+                      quote_text(volume.mount_point));
+  }
+  IoTaskRunner().run_parallel(uploads.size(), [&](size_t index) { uploads[index](); });
+}
+
+// Uploads one shard's blocks while the next is prepared.
+class PrepareBuilder final : public PartialBuilder {
+ public:
+  // `archive` may be null.
+  PrepareBuilder(const BinSource& source, const PrepareTile& tile, BlockArchive* archive,
+                 const std::string& archive_uri)
+      : source_(source),
+        blocks_(*source.get_context().blocks),
+        tile_(tile),
+        archive_(archive),
+        archive_uri_(archive_uri) {}
+
+  std::optional<Bytes> add_shard(RowRange shard, RowRange /*next_shard*/) override {
+    for (const ManifestColumn* column : tile_.columns) source_.prefetch_column(shard, *column);
+    const auto prepare_blocks = [&] {
+      for (const ManifestColumn* column : tile_.columns) source_.prepare_blocks(shard, *column);
+    };
+    std::vector<RecordedBlock> recorded;
+    // A failed read erases its block, so the next attempt builds that.
+    for (int attempt_count = 1;; ++attempt_count) {
+      recorded = JobBlocks::record_blocks(/*keeps_contents=*/archive_ != nullptr, prepare_blocks);
+      if (archive_ == nullptr || try_start_uploads(recorded)) break;
+      if (attempt_count == kMaxAttemptCount)
+        throw_unavailable("cannot upload blocks to {}: this worker cannot read its copies", quote_text(archive_uri_));
+    }
+    for (RecordedBlock& block : recorded) {
+      block.content.reset();
+      // Each tile has these too, so only one counts them.
+      if (block.key.column_group != kNoColumnGroup || tile_.layout.group_index == 0)
+        counted_blocks_.push_back(std::move(block));
+    }
+    has_shards_ = true;
+    return std::nullopt;
+  }
+
+  std::optional<Bytes> flush() override {
+    if (!std::exchange(has_shards_, false)) return std::nullopt;
+    if (uploads_.valid()) uploads_.get();
+    blocks_.wait_for_writes();
+    for (const RecordedBlock& block : std::exchange(counted_blocks_, {})) {
+      (blocks_.get_stored_size(block.key) ? totals_.stored_bytes : totals_.unstored_bytes) += block.size_bytes;
+      if (block.is_new) totals_.new_bytes += block.size_bytes;
+    }
+    return encode_totals(std::exchange(totals_, {}));
+  }
+
+ private:
+  // Returns false if a block that must be uploaded is unreadable.
+  bool try_start_uploads(std::vector<RecordedBlock>& recorded) {
+    std::map<std::pair<std::string, uint32_t>, std::vector<RecordedBlock*>> objects;
+    for (RecordedBlock& block : recorded) objects[{block.key.stripe, block.key.column_group}].push_back(&block);
+    if (uploads_.valid()) uploads_.get();
+    std::erase_if(objects, [&](const auto& object) {
+      std::vector<BlockKey> keys;
+      for (const RecordedBlock* block : object.second) keys.push_back(block->key);
+      return archive_->contains_object(keys);
+    });
+    bool is_readable = true;
+    for (RecordedBlock* block : objects | std::views::values | std::views::join) {
+      if (!block->content) block->content = blocks_.find_block(block->key, BlockMemory::kBypass);
+      is_readable = is_readable && block->content;
+    }
+    if (!is_readable || objects.empty()) return is_readable;
+    std::vector<std::function<void()>> uploads;
+    for (const std::vector<RecordedBlock*>& object : objects | std::views::values) {
+      std::vector<ArchivedBlock> blocks;
+      for (const RecordedBlock* block : object) {
+        blocks.push_back({block->key, {block->content->get_span<char>().data(), block->content->size()}});
+        totals_.uploaded_bytes += block->content->size();
+      }
+      uploads.push_back(archive_->create_upload(blocks));
+    }
+    uploads_ =
+        std::async(std::launch::async | std::launch::deferred, run_output_operation, archive_uri_, kUploadTimeout,
+                   std::bind_front(run_uploads, archive_uri_, source_.get_context().output_volume, std::move(uploads)));
+    return true;
+  }
+
+  const BinSource& source_;
+  JobBlocks& blocks_;
+  const PrepareTile& tile_;
+  BlockArchive* archive_;
+  const std::string& archive_uri_;
+  bool has_shards_ = false;
+  std::vector<RecordedBlock> counted_blocks_;
+  PreparedTotals totals_;
+  std::future<void> uploads_;
+};
+
+class PrepareStep final : public Step {
+ public:
+  PrepareStep(const BinSource& source, ColumnSpan columns, std::string archive_uri, ProgressRange progress)
+      : source_(source),
+        tiles_(plan_prepare_tiles(source.get_context(), columns)),
+        archive_uri_(std::move(archive_uri)),
+        archive_(archive_uri_.empty() ? nullptr : source.get_context().blocks->open_archive(archive_uri_)),
+        progress_(progress) {}
+
+  [[nodiscard]] StepLayout get_layout() const override {
+    StepLayout layout{"blocks", {}, progress_.begin, progress_.end};
+    for (const PrepareTile& tile : tiles_) layout.tiles.push_back(tile.layout);
+    return layout;
+  }
+
+  Bytes compute_partial(const TileTask& task, RowRange shard) override {
+    const std::unique_ptr<PartialBuilder> builder = create_builder(task);
+    builder->add_shard(shard, {});
+    return *builder->flush();
+  }
+
+  std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) override {
+    const PrepareTile& tile = tiles_.at(task.tile_index);
+    return std::make_unique<PrepareBuilder>(source_, tile, tile.layout.is_second_copy ? nullptr : archive_.get(),
+                                            archive_uri_);
+  }
+
+  [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
+    return source_.list_reads(shard, tiles_.at(tile_index).columns);
+  }
+
+  Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
+    return encode_counters(sum_encoded_counters(partials));
+  }
+
+  TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
+    if (tiles_.at(task.tile_index).layout.is_second_copy) return {};
+    return {.entries = {{task.tile_index, merge_partials(task, partials)}}};
+  }
+
+  // A repeated tile finds other blocks on the disks.
+  void merge_entry(uint64_t /*key*/, ByteView entry, Bytes& merged) const override {
+    if (entry > merged) merged = entry;
+  }
+
+ private:
+  const BinSource& source_;
+  const std::vector<PrepareTile> tiles_;
+  const std::string archive_uri_;
+  const std::shared_ptr<BlockArchive> archive_;
+  const ProgressRange progress_;
+};
+
+}  // namespace
+
+std::unique_ptr<Step> create_prepare_step(const BinSource& source, const std::vector<const ManifestColumn*>& columns,
+                                          const std::string& archive_uri, ProgressRange progress) {
+  return std::make_unique<PrepareStep>(source, columns, archive_uri, progress);
+}
+
+PreparedTotals read_prepare_decision(const ResultEntries& decision) {
+  const auto entries = decision | std::views::values;
+  const Counters sums = sum_encoded_counters(std::vector<ByteView>(entries.begin(), entries.end()));
+  return {sums.at(0), sums.at(1), sums.at(2), sums.at(3)};
+}
+
+}  // namespace exactsplit
