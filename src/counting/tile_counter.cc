@@ -41,8 +41,10 @@ HWY_EXPORT(widen_counters);
 namespace {
 
 constexpr uint32_t kRowsPerOverflow = 256;
-// Two nodes of 16 classes and 4,096 bins (journal/prepared-counting.md).
+// Of 32-bit counters: all tables of two nodes with 16 classes and 4,096 bins, and those of one treatment, of which the
+// negative label's just fit in the L1 cache (journal/prepared-counting.md).
 constexpr size_t kMaxWideCounterBytes = size_t{576} << 10;
+constexpr size_t kMaxLiveWideCounterBytes = size_t{66} << 10;
 // With one more shard, row counts still fit in 32 bits.
 constexpr size_t kMaxHeldRowCount = size_t{1} << 31;
 
@@ -90,10 +92,19 @@ bool TileCounter::can_hold_shard(const RowSegments& segments) const {
 }
 
 // Wide counters need no overflow check, and leave at least half of max_bytes_ for the listed rows.
-void TileCounter::select_counter_sizes() {
+void TileCounter::select_counter_sizes(std::span<const TableRun> runs) {
   const size_t max_wide_bytes = std::min(kMaxWideCounterBytes, max_bytes_ / 2 / std::max<size_t>(1, columns_.size()));
-  for (Column& column : columns_)
-    column.counter_size = table_count_ * column.stride * sizeof(uint32_t) <= max_wide_bytes ? sizeof(uint32_t) : 1;
+  // The median run ignores those that cross from one treatment to the next.
+  std::vector<uint16_t> live_counts(runs.size() + 1);
+  std::ranges::transform(runs, live_counts.begin(), &TableRun::max_offset);
+  const auto median = live_counts.begin() + live_counts.size() / 2;
+  std::ranges::nth_element(live_counts, median);
+  for (Column& column : columns_) {
+    const size_t table_bytes = column.stride * sizeof(uint32_t);
+    const bool is_wide =
+        table_count_ * table_bytes <= max_wide_bytes && *median * table_bytes <= kMaxLiveWideCounterBytes;
+    column.counter_size = is_wide ? sizeof(uint32_t) : 1;
+  }
 }
 
 // Columns that are encoded as soon as they are counted share their memory, which then stays in the CPU's cache.
@@ -127,7 +138,7 @@ std::optional<Bytes> TileCounter::add_shard(const RowSegments& segments, bool is
   if (shard_segments_.empty()) {
     class_count_ = segments.get_class_count();
     table_count_ = segments.get_table_count();
-    select_counter_sizes();
+    select_counter_sizes(segments.get_table_runs());
   }
   const bool is_flushed = is_last || !can_hold_shard(segments);
   if (shard_segments_.empty()) allocate_counters(is_flushed);

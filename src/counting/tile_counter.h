@@ -14,7 +14,7 @@
 
 namespace exactsplit {
 
-// Counts rows into one set of tables. Counters have 32 bits if those of a column are few. Otherwise they have 8 bits,
+// Counts rows into one set of tables. Counters have 32 bits if few are in use at a time. Otherwise they have 8 bits,
 // so that they stay in the CPU's cache, and each overflow is logged. It uses thread-local memory. histogram_encoding.h
 // describes its output.
 class TileCounter final : public TileAccumulator {
@@ -41,7 +41,7 @@ class TileCounter final : public TileAccumulator {
   static Scratch& get_thread_scratch();
 
   [[nodiscard]] bool can_hold_shard(const RowSegments& segments) const;
-  void select_counter_sizes();
+  void select_counter_sizes(std::span<const TableRun> runs);
   void allocate_counters(bool is_shared);
   // Returns the tables that had no rows before.
   std::vector<uint32_t> add_row_counts(const RowSegments& segments);
