@@ -33,7 +33,7 @@ Bytes rank_histogram(const Settings& settings, ColumnKind kind, HistogramView<co
 
 }  // namespace
 
-std::vector<RowRange> select_sample(std::span<const RowRange> files, uint32_t worker_count) {
+std::vector<RowRange> select_sample(std::span<const RowRange> files, const StripeMap& stripes, uint32_t worker_count) {
   constexpr uint64_t kMaxPeriod = uint64_t{1} << 23;
   constexpr uint32_t kMinRangeCount = 16;
   // Fewer sampled rows miss weak winners, which costs a further pass (journal/speculation.md).
@@ -50,7 +50,15 @@ std::vector<RowRange> select_sample(std::span<const RowRange> files, uint32_t wo
   for (uint64_t row = 0; row < row_count; row += period) {
     const uint64_t file_begin = std::ranges::upper_bound(files, row, {}, &RowRange::end)->begin;
     const uint64_t begin = row - file_begin < period ? file_begin : row;
-    sample.insert(Range{begin, std::min(row_count, begin + length)});
+    const RowRange first_stripe = stripes.find_stripe(begin);
+    if (2 * length < first_stripe.size()) {
+      sample.insert(Range{begin, std::min(row_count, begin + length)});
+      continue;
+    }
+    const uint64_t end = std::min(row_count, first_stripe.begin + length);
+    const RowRange last_stripe = stripes.find_stripe(end - 1);
+    const bool includes_last_stripe = 2 * (end - last_stripe.begin) >= last_stripe.size();
+    sample.insert(Range{first_stripe.begin, includes_last_stripe ? last_stripe.end : last_stripe.begin});
   }
   return sample.get_ranges();
 }
@@ -60,6 +68,7 @@ SampleRanking::SampleRanking(const SearchInput& search, TreePointer tree, std::v
       tree_(std::move(tree)),
       nodes_(std::move(nodes)),
       source_(search.source.get_context(), select_sample(search.source.get_context().dataset->list_file_rows(),
+                                                         search.source.get_context().dataset->get_stripes(),
                                                          search.source.get_context().cluster.worker_count)) {
   coarse_columns_.reserve(search.features.size());
   for (const ManifestColumn* feature : search.features) {

@@ -4,13 +4,15 @@
 #include <memory>
 #include <vector>
 
+#include "input/stripe_map.h"
 #include "jobs/train/pass_step.h"
 
 namespace exactsplit {
 
-// Returns evenly spread ranges with 1/32 of the rows of `files`, which are consecutive from row 0. A range begins with
-// a file if one is near, where reading is cheapest.
-std::vector<RowRange> select_sample(std::span<const RowRange> files, uint32_t worker_count);
+// Returns evenly spread ranges with about 1/32 to 1/7 of the rows of `files`, which are consecutive from row 0. A range
+// begins with a file if one is near, where reading is cheapest. One of at least half a stripe consists of whole
+// `stripes`, because a block is read whole.
+std::vector<RowRange> select_sample(std::span<const RowRange> files, const StripeMap& stripes, uint32_t worker_count);
 
 // The step that ranks the features by their gains on a sample of the rows, in few bins.
 class SampleRanking {

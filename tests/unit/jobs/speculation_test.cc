@@ -35,18 +35,34 @@ INSTANTIATE_TEST_SUITE_P(, SpeculationTest,
                          testing::Values("euclidean", "chi_squared", "gini", "delta_delta_p", "auto"),
                          [](const auto& parameter) { return parameter.param; });
 
-TEST(SampleTest, SpreadsThreePercentOfBillionsOfRowsOverBeginningsOfFiles) {
-  constexpr uint64_t kFileRowCount = 700'000;
-  std::vector<RowRange> files;
-  for (uint64_t row = 0; row < 4'000'000'000; row += kFileRowCount) files.push_back({row, row + kFileRowCount});
-  uint64_t row_count = 0;
+std::vector<RowRange> sample_equal_files(uint64_t file_count, uint64_t file_row_count, uint32_t worker_count) {
+  std::vector<InputFile> files;
+  std::vector<RowRange> file_rows;
+  for (uint64_t index = 0; index < file_count; ++index) {
+    files.push_back({.uri = fmt::format("/data/{}", index), .row_count = file_row_count});
+    file_rows.push_back({index * file_row_count, (index + 1) * file_row_count});
+  }
+  return select_sample(file_rows, StripeMap(files), worker_count);
+}
+
+TEST(SampleTest, GivesEachOf600WorkersTheFirstStripeOfAFile) {
+  constexpr uint64_t kFileRowCount = 800'000;
+  const std::vector<RowRange> sample = sample_equal_files(5000, kFileRowCount, 600);
+  EXPECT_EQ(sample.size(), 600);
   uint64_t previous_begin = 0;
-  for (const RowRange range : select_sample(files, 600)) {
+  for (const RowRange range : sample) {
     EXPECT_EQ(range.begin % kFileRowCount, 0);
     EXPECT_LE(range.begin - std::exchange(previous_begin, range.begin), 4'000'000'000 / 600 + kFileRowCount);
-    row_count += range.size();
+    EXPECT_EQ(range.size(), kMaxStripeRows);
   }
-  EXPECT_NEAR(row_count, 125e6, 1e5);
+}
+
+TEST(SampleTest, RoundsOnlyRangesOfAtLeastHalfAStripe) {
+  const auto has_size = [](uint64_t size) { return testing::Each(testing::Property(&RowRange::size, size)); };
+  // A seventh of each file has 100,001, 600,001 and 700,001 rows.
+  EXPECT_THAT(sample_equal_files(16, 700'000, 1), has_size(100'001));
+  EXPECT_THAT(sample_equal_files(16, 4'200'000, 1), has_size(2 * kMaxStripeRows));
+  EXPECT_THAT(sample_equal_files(16, 4'900'000, 1), has_size(3 * kMaxStripeRows));
 }
 
 }  // namespace
