@@ -2,26 +2,18 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
-#include <map>
-#include <numeric>
+#include <deque>
+#include <optional>
+#include <utility>
 
-#include "binning/categorical_binner.h"
-#include "binning/numeric_binner.h"
-#include "common/canonical_json.h"
 #include "common/hash.h"
-#include "input/cells/value_text.h"
 #include "input/dataset.h"
-#include "input/text_batches.h"
 #include "model/job.h"
-#include "model/reader_rules.h"
-#include "model/text.h"
+#include "shard/input_binner.h"
 #include "shard/row_strata.h"
 
 namespace exactsplit {
 namespace {
-
-constexpr std::string_view kSamplePrefix = "sample/";
 
 uint64_t choose_binner_cache_bytes(const JobContext& context) {
   constexpr uint64_t kBytesPerThread = uint64_t{4} << 20;  // For the columns of its tile.
@@ -43,86 +35,52 @@ double estimate_cache_share(const JobContext& context) {
 // Returns whether the job's bins, and copies of them, leave most of the cache to others.
 bool has_few_bins(const JobContext& context) { return estimate_cache_share(context) <= 0.25; }
 
-// Bins those of the values from `first_row` that are in `selection`, or all if it is null.
-void bin_numbers(const NumericBinner& binner, NumericBatch batch, size_t first_row, const RowSelection* selection,
-                 const BinConsumer& consume) {
-  const auto bin_values = [&]<typename Value>(std::span<const Value> values) {
-    alignas(64) std::array<Value, kMaxBatchRows + RowSelection::kPaddingCount> selected_values;
-    alignas(64) std::array<uint16_t, kMaxBatchRows> bins;
-    for (size_t offset = 0; offset < values.size(); offset += kMaxBatchRows) {
-      std::span<const Value> part = values.subspan(offset, std::min(kMaxBatchRows, values.size() - offset));
-      if (selection != nullptr) part = selection->select_values(first_row + offset, part, selected_values.data());
-      binner.bin_values(part, bins);
-      consume({bins.data(), part.size()});
+// Reading such an input again takes a few milliseconds, so its blocks do not go to disk unless a job prepares them.
+bool is_small_input(const JobContext& context) {
+  constexpr double kMaxBinBytes = 4 << 20;
+  return estimate_bin_bytes(context) <= kMaxBinBytes && context.kind != "prepare";
+}
+
+std::string create_state_prefix(std::span<const RowRange> sample) {
+  if (sample.empty()) return "";
+  return fmt::format("sample/{:x}/",
+                     compute_checksum({reinterpret_cast<const char*>(sample.data()), sample.size_bytes()}));
+}
+
+// Returns a consumer of the bins of `fine` that passes those of `coarse` to `consume`.
+BinConsumer coarsen_bins(const ManifestColumn& fine, const ManifestColumn& coarse, const BinConsumer& consume) {
+  if (!consume) return {};
+  std::vector<uint16_t> coarse_bins;
+  coarse_bins.reserve(fine.get_bin_count());
+  uint16_t bin = 0;
+  for (const double edge : fine.edges) {
+    coarse_bins.push_back(bin);
+    if (bin < coarse.edges.size() && coarse.edges[bin] == edge) ++bin;
+  }
+  if (bin != coarse.edges.size()) throw_internal("cannot coarsen column {:?}: it lacks an edge", fine.name);
+  coarse_bins.push_back(bin);
+  coarse_bins.push_back(coarse.get_missing_bin());
+  return [coarse_bins = std::move(coarse_bins), &consume](std::span<const uint16_t> bins) {
+    alignas(64) std::array<uint16_t, kMaxBatchRows> batch;
+    for (size_t offset = 0; offset < bins.size(); offset += batch.size()) {
+      const std::span<const uint16_t> part = bins.subspan(offset, std::min(batch.size(), bins.size() - offset));
+      std::ranges::transform(part, batch.begin(), [table = coarse_bins.data()](uint16_t bin) { return table[bin]; });
+      consume({batch.data(), part.size()});
     }
   };
-  std::visit(bin_values, batch);
 }
 
-std::vector<uint16_t> find_text_bins(const ManifestColumn& column, std::span<const std::string> texts) {
-  const CategoricalBinner binner(column.categories);
-  std::vector<uint16_t> bins(texts.size());
-  std::ranges::transform(texts, bins.begin(), [&](const std::string& text) { return binner.find_bin(text); });
-  return bins;
+// Returns those of `values` that lie in `range`, less its begin.
+RangeSet select_offsets(const RangeSet& values, Range range) {
+  RangeSet offsets;
+  const RangeSet selected = values.compute_intersection(RangeSet(range));
+  for (const Range part : selected.get_ranges())
+    offsets.insert(Range{part.begin - range.begin, part.end - range.begin});
+  return offsets;
 }
 
-// Throws kRefused if a row of `batch` has the bin of any other text only because it spells a category's interval
-// differently, or is a text such as 2.0 that a manifest without its type has normalized. `is_ignored` may be empty, and
-// takes `first_offset` for the first row.
-void check_interval_spellings(const ManifestColumn& column, TypeKind type, const TextColumn& batch,
-                              std::span<const uint16_t> code_bins, uint64_t first_offset,
-                              const RowPredicate& is_ignored) {
-  std::map<std::string, std::string_view> categories_by_short_text;
-  std::map<uint32_t, std::string_view> categories_by_code;
-  for (uint32_t code = 0; code < batch.texts.size(); ++code) {
-    if (code_bins[code] != column.categories.size()) continue;
-    if (type == TypeKind::kText) {
-      const auto matches = std::ranges::equal_range(column.categories, normalize_class_text(batch.texts[code]));
-      if (!matches.empty()) categories_by_code.emplace(code, matches.front());
-    }
-    if (!is_interval(batch.texts[code])) continue;
-    if (categories_by_short_text.empty()) {
-      for (const std::string& category : column.categories)
-        categories_by_short_text.try_emplace(shorten_interval_bounds(category), category);
-    }
-    const auto entry = categories_by_short_text.find(shorten_interval_bounds(batch.texts[code]));
-    if (entry != categories_by_short_text.end()) categories_by_code.emplace(code, entry->second);
-  }
-  if (categories_by_code.empty()) return;
-  for (size_t index = 0; index < batch.codes.size(); ++index) {
-    const auto entry = categories_by_code.find(batch.codes[index]);
-    if (entry == categories_by_code.end() || (is_ignored && is_ignored(first_offset + index))) continue;
-    throw_refused(
-        "cannot bin column {}: it has the value {}, but the manifest spells that {} {}; spell the values as the "
-        "manifest does, or freeze it again",
-        quote_text(column.name), quote_excerpt(batch.texts[entry->first]),
-        is_interval(entry->second) ? "interval" : "category", quote_excerpt(entry->second));
-  }
-}
-
-void bin_texts(const TextColumn& texts, std::span<const uint16_t> code_bins, size_t first_row,
-               const RowSelection* selection, const BinConsumer& consume) {
-  alignas(64) BinChunk bins;
-  alignas(64) std::array<uint16_t, kChunkRowCount + RowSelection::kPaddingCount> selected_bins;
-  for (size_t offset = 0; offset < texts.codes.size(); offset += bins.size()) {
-    const std::span<const uint16_t> part(bins.data(), std::min(bins.size(), texts.codes.size() - offset));
-    for (size_t index = 0; index < part.size(); ++index) bins[index] = code_bins[texts.codes[offset + index]];
-    consume(selection != nullptr ? selection->select_values(first_row + offset, part, selected_bins.data()) : part);
-  }
-}
-
-// Like bin_numbers, for the `rows` of a packed column.
-void copy_bins(const BinColumnView& column, Range rows, size_t first_row, const RowSelection* selection,
-               const BinConsumer& consume) {
-  alignas(64) BinChunk chunk;
-  alignas(64) std::array<uint16_t, kChunkRowCount + RowSelection::kPaddingCount> selected_bins;
-  for (size_t row = rows.begin; row < rows.end;) {
-    std::span<const uint16_t> bins = column.read_chunk(row - row % kChunkRowCount, chunk).subspan(row % kChunkRowCount);
-    bins = bins.first(std::min<size_t>(bins.size(), rows.end - row));
-    consume(selection != nullptr ? selection->select_values(first_row + (row - rows.begin), bins, selected_bins.data())
-                                 : bins);
-    row += bins.size();
-  }
+RowRange join_rows(const ShardPieces& shard, Range indices) {
+  return {shard.pieces[indices.begin].rows.begin, shard.pieces[indices.end - 1].rows.end};
 }
 
 }  // namespace
@@ -134,35 +92,58 @@ bool is_caching_cheaper(const JobContext& context) {
   return has_few_bins(context) || estimate_bin_bytes(context) <= kInputByteCost * context.dataset->get_stored_bytes();
 }
 
+void BinSource::Output::pass_bins(size_t position, std::span<const uint16_t> bins) const {
+  if (observe) observe(bins);
+  if (!consume) return;
+  alignas(64) std::array<uint16_t, std::max(kMaxBatchRows, kChunkRowCount) + RowSelection::kPaddingCount> selected_bins;
+  consume(selection != nullptr ? selection->select_values(position, bins, selected_bins.data()) : bins);
+}
+
+void BinSource::Output::pass_block(const PieceBlock& found, size_t position, size_t row_count) const {
+  const std::optional<BinColumnView>& column = found.block.get_bins();
+  alignas(64) BinChunk chunk;
+  if (!column) {
+    chunk.fill(0);
+    for (size_t offset = 0; offset < row_count; offset += chunk.size())
+      pass_bins(position + offset, {chunk.data(), std::min(chunk.size(), row_count - offset)});
+    return;
+  }
+  for (const Range range : found.positions.get_ranges()) {
+    if (selection != nullptr && !observe) {
+      selection->read_bins(*column, range, std::exchange(position, position + range.size()), consume);
+      continue;
+    }
+    for (size_t row = range.begin; row < range.end;) {
+      std::span<const uint16_t> bins =
+          column->read_chunk(row - row % kChunkRowCount, chunk).subspan(row % kChunkRowCount);
+      bins = bins.first(std::min<size_t>(bins.size(), range.end - row));
+      pass_bins(std::exchange(position, position + bins.size()), bins);
+      row += bins.size();
+    }
+  }
+}
+
 BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
     : context_(context),
       cache_(*context.cache),
       sample_(std::move(sample)),
-      class_digest_(compute_class_rules_digest(context)),
+      state_prefix_(create_state_prefix(sample_)),
       is_caching_cheaper_(sample_.empty() && is_caching_cheaper(context)),
       fits_in_memory_(estimate_cache_share(context) <= 1),
+      orders_(context),
+      blocks_(context, orders_, is_small_input(context)),
       binners_(cache_, sample_.empty() ? choose_binner_cache_bytes(context) : 0) {}
 
 BinSource::~BinSource() {
-  if (!sample_.empty()) cache_.erase_entries_with_prefix({std::string(kSamplePrefix), CacheScope::kJob});
+  if (!sample_.empty()) cache_.erase_entries_with_prefix({state_prefix_, CacheScope::kJob});
 }
 
 CacheKey BinSource::get_state_prefix(std::string_view type) const {
-  return {fmt::format("{}{}/", sample_.empty() ? "" : kSamplePrefix, type), CacheScope::kJob};
+  return {fmt::format("{}{}/", state_prefix_, type), CacheScope::kJob};
 }
 
 CacheKey BinSource::get_state_key(std::string_view type, RowRange shard) const {
   return {fmt::format("{}{}-{}/", get_state_prefix(type).name, shard.begin, shard.end), CacheScope::kJob};
-}
-
-CacheKey BinSource::get_column_key(RowRange shard, const ManifestColumn& column) const {
-  return get_column_key(*context_.dataset->identify_rows(shard), column);
-}
-
-CacheKey BinSource::get_column_key(const RowIdentity& rows, const ManifestColumn& column) const {
-  return {fmt::format("{}{:.32}/{:.32}/{}/{}/{}", get_state_prefix("bins").name, rows.digest, class_digest_,
-                      get_name(column.kind), column.sha256, column.name),
-          sample_.empty() ? CacheScope::kWorker : CacheScope::kJob};
 }
 
 std::vector<RowRange> BinSource::list_input_ranges(RowRange shard) const {
@@ -175,201 +156,264 @@ std::vector<RowRange> BinSource::list_input_ranges(RowRange shard) const {
   return ranges;
 }
 
-std::vector<ShardOverlap> BinSource::list_parts(RowRange shard, const ManifestColumn& column) const {
-  std::vector<ShardOverlap> parts;
-  RangeSet remaining_rows;
-  for (const RowRange range : list_input_ranges(shard)) remaining_rows.insert(range);
-  const auto overlaps = is_caching_cheaper_ ? get_shard_overlaps(context_, shard) : nullptr;
-  for (const ShardOverlap& overlap : overlaps ? std::span(*overlaps) : std::span<const ShardOverlap>()) {
-    const RangeSet new_rows = RangeSet(overlap.rows).compute_intersection(remaining_rows);
-    if (new_rows.empty() || !cache_.contains_entry(get_column_key(*overlap.source, column))) continue;
-    for (const RowRange rows : new_rows.get_ranges()) {
-      parts.push_back({rows, overlap.source, overlap.source_offset + (rows.begin - overlap.rows.begin)});
-    }
-    remaining_rows = remaining_rows.compute_difference(new_rows);
-  }
-  for (const RowRange rows : remaining_rows.get_ranges()) parts.push_back({rows});
-  std::ranges::sort(parts, {}, &ShardOverlap::rows);
-  return parts;
-}
-
-// Without room for two copies, new bins would otherwise evict those that have not been copied yet.
-void BinSource::erase_sources(RowRange shard, const ManifestColumn& column) const {
-  if (has_few_bins(context_)) return;
-  const auto overlaps = get_shard_overlaps(context_, shard);
-  for (const ShardOverlap& overlap : *overlaps) {
-    const CacheKey key = get_column_key(*overlap.source, column);
-    if (key.name == get_column_key(shard, column).name || !cache_.contains_entry(key)) continue;
-    const auto needs_source = [&](RowRange other) {
-      if (context_.dataset->identify_rows(other)->digest == overlap.source->digest) return true;
-      const auto other_overlaps = get_shard_overlaps(context_, other);
-      return std::ranges::count(*other_overlaps, overlap.source, &ShardOverlap::source) > 0 &&
-             !cache_.contains_entry(get_column_key(other, column));
-    };
-    const std::vector<RowRange> own_shards =
-        ShardHistory::get_instance(cache_)->list_assigned_shards(context_.dataset->get_numbering_digest());
-    if (std::ranges::none_of(own_shards, needs_source)) cache_.erase_entry(key);
-  }
-}
-
 size_t BinSource::count_rows(RowRange shard) const {
   size_t row_count = 0;
   for (const RowRange range : list_input_ranges(shard)) row_count += range.size();
   return row_count;
 }
 
-std::vector<uint8_t> BinSource::select_sampled_rows(RowRange shard, std::span<const uint8_t> row_values) const {
-  std::vector<uint8_t> sampled_values;
-  for (const RowRange range : list_input_ranges(shard)) {
-    const auto first = row_values.begin() + (range.begin - shard.begin);
-    sampled_values.insert(sampled_values.end(), first, first + range.size());
+std::shared_ptr<const ShardPieces> BinSource::get_pieces(RowRange shard) const {
+  return cache_.find_or_create_object<const ShardPieces>(
+      get_state_key("pieces", shard), [&]() -> SizedObject<const ShardPieces> {
+        const auto pieces = std::make_shared<const ShardPieces>(*context_.dataset, shard, list_input_ranges(shard));
+        return {pieces, pieces->estimate_memory_size()};
+      });
+}
+
+std::vector<uint32_t> BinSource::list_row_offsets(RowRange shard) const {
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  const std::vector<RowOrderPointer> orders = orders_.list_orders(*pieces);
+  std::vector<uint32_t> offsets(count_rows(shard));
+  for (size_t index = 0; const Piece& piece : pieces->pieces) {
+    gather_values(
+        orders[index++].get(), piece.rows.size(), [&](size_t row) { return piece.first_position + row; },
+        &offsets[piece.first_position]);
   }
-  return sampled_values;
+  return offsets;
+}
+
+std::vector<uint8_t> BinSource::order_shard_rows(RowRange shard, std::span<const uint8_t> row_values) const {
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  const std::vector<RowOrderPointer> orders = orders_.list_orders(*pieces);
+  std::vector<uint8_t> ordered_values(count_rows(shard));
+  for (size_t index = 0; const Piece& piece : pieces->pieces) {
+    const uint8_t* const values = &row_values[piece.rows.begin - shard.begin];
+    gather_values(
+        orders[index++].get(), piece.rows.size(), [=](size_t row) { return values[row]; },
+        &ordered_values[piece.first_position]);
+  }
+  return ordered_values;
 }
 
 std::shared_ptr<const RowClasses> BinSource::get_classes(RowRange shard) const {
-  std::shared_ptr<const RowClasses> classes = get_row_classes(context_, shard);
-  if (sample_.empty()) return classes;
-  return std::make_shared<RowClasses>(select_sampled_rows(shard, *classes));
+  return std::make_shared<RowClasses>(order_shard_rows(shard, *get_row_classes(context_, shard)));
 }
 
 std::vector<uint8_t> BinSource::list_strata(RowRange shard) const {
-  return select_sampled_rows(shard, list_row_strata(context_, shard, stratum_texts_));
+  return order_shard_rows(shard, list_row_strata(context_, shard, stratum_texts_));
 }
 
-// Bins that exceed the memory are spilled for later jobs only once a second job shows that the rows are reused.
-bool BinSource::should_cache_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const {
-  if (!is_caching_cheaper_) return false;
-  if (reuse == Reuse::kUnlikely && !fits_in_memory_) {
-    const auto overlaps = get_shard_overlaps(context_, shard);
-    if (std::ranges::none_of(*overlaps, &ShardOverlap::is_from_other_job)) return false;
+BlockColumn BinSource::describe_column(const ManifestColumn& column) const {
+  const auto entry = fine_columns_.find(&column);
+  return blocks_.describe_column(entry != fine_columns_.end() ? *entry->second : column);
+}
+
+// Bins that exceed the memory are kept for later jobs only once a second job shows that the rows are searched again.
+bool BinSource::should_keep_block(const Piece& piece, const BlockColumn& column, Reuse reuse) const {
+  return is_caching_cheaper_ &&
+         (reuse == Reuse::kExpected || fits_in_memory_ || blocks_.record_search(piece, column)) &&
+         blocks_.can_keep_block(piece, column);
+}
+
+std::vector<Range> BinSource::list_missing_runs(const ShardPieces& shard, const PieceFilter& is_missing) {
+  std::vector<Range> runs;
+  for (size_t index = 0; index < shard.pieces.size(); ++index) {
+    if (!is_missing(shard.pieces[index])) continue;
+    if (runs.empty() || join_rows(shard, runs.back()).end != shard.pieces[index].rows.begin)
+      runs.push_back({index, index});
+    ++runs.back().end;
   }
-  const size_t size_bytes = get_bin_column_size(count_rows(shard), column.get_bin_count());
-  return cache_.can_keep_in_memory(size_bytes) || cache_.can_keep_on_disk(size_bytes);
+  return runs;
 }
 
-void BinSource::bin_input(RowRange shard, const ManifestColumn& column, const RowSelection* selection,
-                          const BinConsumer& consume) const {
-  std::optional<NumericBinner> binner;
-  size_t first_row = 0;
-  for (const ShardOverlap& part : list_parts(shard, column)) {
-    const RowRange range = part.rows;
-    if (const SharedBuffer source = part.source ? cache_.find_buffer(get_column_key(*part.source, column)) : nullptr) {
-      copy_bins({source->get_span<std::byte>(), part.source->row_count, column.get_bin_count()},
-                {part.source_offset, part.source_offset + range.size()}, first_row, selection, consume);
-    } else if (column.kind == ColumnKind::kNumeric) {
-      if (!binner) binner = binners_.get_binner(column);
-      const auto bin_batch = [&](uint64_t offset, NumericBatch batch) {
-        bin_numbers(*binner, batch, first_row + offset, selection, consume);
-      };
-      context_.dataset->read_numbers(column.name, range, bin_batch, ignore_filtered_rows(context_, shard, range));
-    } else {
-      const RowPredicate is_ignored = ignore_filtered_rows(context_, shard, range);
-      const auto bin_batch = [&](uint64_t offset, const TextColumn& batch) {
-        const std::vector<uint16_t> code_bins = find_text_bins(column, batch.texts);
-        if (reader_rules::kIntervalSpellings.applies_to(context_.dataset->get_reader_version()))
-          check_interval_spellings(column, context_.job->settings.get_type(column.name).kind, batch, code_bins, offset,
-                                   is_ignored);
-        bin_texts(batch, code_bins, first_row + offset, selection, consume);
-      };
-      read_text_batches(*context_.dataset, column.name, range, bin_batch, is_ignored);
+void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& column, const InputRead& read,
+                           const Output& output) const {
+  const std::vector<RowOrderPointer> orders = orders_.list_orders(shard);
+  std::deque<std::optional<BlockWriter>> writers;
+  std::vector<InputBinner::Target> targets;
+  bool is_sparse = output.selection != nullptr && output.selection->get_selected_count() < count_rows(shard.shard) / 2;
+  for (size_t index = read.indices.begin; index < read.indices.end; ++index) {
+    const Piece& piece = shard.pieces[index];
+    InputBinner::Target& target = targets.emplace_back(piece.rows.size(), piece.first_position, orders[index].get());
+    std::optional<BlockWriter>& block = writers.emplace_back();
+    if (read.needs_block(piece)) block.emplace(cache_, piece.rows.size(), column.get_bin_count());
+    BlockWriter* const writer = block && has_counted_rows(context_, shard.shard, piece) ? &*block : nullptr;
+    if (writer == nullptr && !output.observe) {
+      target.selection = output.selection;
+      target.consume = output.consume;
+      continue;
     }
-    first_row += range.size();
+    is_sparse = false;
+    target.consume = [&output, writer, position = piece.first_position](std::span<const uint16_t> bins) mutable {
+      if (writer != nullptr) writer->append_bins(bins);
+      output.pass_bins(std::exchange(position, position + bins.size()), bins);
+    };
+  }
+
+  const RowRange rows = join_rows(shard, read.indices);
+  RangeSet unverified_offsets;
+  RowPredicate is_ignored = ignore_filtered_rows(context_, shard.shard, rows, &unverified_offsets);
+  // A read skips row groups only for a predicate of the type FilteredRows.
+  if (is_ignored && !read.may_skip_rows) is_ignored = [is_ignored](uint64_t offset) { return is_ignored(offset); };
+  InputBinner input(cache_, std::move(targets));
+  if (read.values != nullptr) {
+    input.add_numbers(*read.values, NumericBinner(column.edges));
+    if (is_ignored) unverified_offsets.insert(Range{0, rows.size()});
+  } else if (column.kind == ColumnKind::kNumeric) {
+    input.read_numbers(*context_.dataset, column.name, rows, binners_.get_binner(column), is_ignored, is_sparse);
+  } else {
+    input.read_categories(context_, column, rows, is_ignored);
+  }
+
+  // Only now has the read checked the files' versions.
+  for (size_t index = read.indices.begin; index < read.indices.end; ++index) {
+    std::optional<BlockWriter>& writer = writers[index - read.indices.begin];
+    if (!writer) continue;
+    const Piece& piece = shard.pieces[index];
+    const BlockDescription description = blocks_.describe_block(
+        orders[index].get(),
+        has_counted_rows(context_, shard.shard, piece)
+            ? select_offsets(unverified_offsets, {piece.rows.begin - rows.begin, piece.rows.end - rows.begin})
+            : RangeSet({0, piece.rows.size()}));
+    read.consume_block(piece, orders[index].get(), writer->finish_block(description),
+                       description.unverified_rows.empty());
   }
 }
 
-SharedBuffer BinSource::store_column(RowRange shard, const ManifestColumn& column, bool is_cached,
-                                     const std::function<void(const BinConsumer&)>& write_bins) const {
-  Buffer packed = cache_.allocate_buffer(get_bin_column_size(count_rows(shard), column.get_bin_count()));
-  BinColumnWriter writer(column.get_bin_count(), packed.get_span<std::byte>(), /*may_omit_bit=*/is_cached);
-  write_bins([&](std::span<const uint16_t> bins) { writer.append_bins(bins); });
-  const size_t size_bytes = writer.finish_column();
-  if (!is_cached) return std::make_shared<const Buffer>(std::move(packed));
-  packed.shrink_to(size_bytes);
-  SharedBuffer buffer = cache_.insert_buffer(get_column_key(shard, column), std::move(packed), SpillPolicy::kAllowed);
-  erase_sources(shard, column);
-  return buffer;
+BinSource::BlockConsumer BinSource::create_inserter(const BlockColumn& column) const {
+  return [this, &column](const Piece& piece, const RowOrder* order, Buffer content, bool is_complete) {
+    blocks_.insert_order(piece, column, order);
+    blocks_.insert_block(piece, column, std::move(content), is_complete);
+  };
 }
 
-BinColumn BinSource::create_view(RowRange shard, const ManifestColumn& column, const SharedBuffer& buffer) const {
-  return {buffer, BinColumnView(buffer->get_span<std::byte>(), count_rows(shard), column.get_bin_count())};
+void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const Output& output) const {
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  const BlockColumn stored = describe_column(column);
+  const std::vector<Range> runs =
+      list_missing_runs(*pieces, [&](const Piece& piece) { return !blocks_.may_find_block(piece, stored); });
+  std::optional<Output> coarse_output;
+  InputRead read{.needs_block = [&](const Piece& piece) { return should_keep_block(piece, stored, reuse); },
+                 .consume_block = create_inserter(stored)};
+  for (auto run = runs.begin(); read.indices.end < pieces->pieces.size();) {
+    if (run != runs.end() && run->begin == read.indices.end) {
+      read.indices = *run++;
+      read_input(*pieces, column, read, output);
+      continue;
+    }
+    read.indices = {read.indices.end, read.indices.end + 1};
+    const Piece& piece = pieces->pieces[read.indices.begin];
+    const std::optional<PieceBlock> found = blocks_.find_block(shard, piece, stored);
+    if (!found) {
+      read_input(*pieces, column, read, output);
+      continue;
+    }
+    if (stored.column != &column && !coarse_output) {
+      coarse_output = {output.selection, coarsen_bins(*stored.column, column, output.consume),
+                       coarsen_bins(*stored.column, column, output.observe)};
+    }
+    (coarse_output ? *coarse_output : output).pass_block(*found, piece.first_position, piece.rows.size());
+  }
 }
 
 BinColumn BinSource::get_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const {
-  SharedBuffer buffer = cache_.find_buffer(get_column_key(shard, column));
-  if (!buffer) {
-    buffer = store_column(shard, column, should_cache_column(shard, column, reuse),
-                          [&](const BinConsumer& consume) { bin_input(shard, column, nullptr, consume); });
-  }
-  return create_view(shard, column, buffer);
+  const size_t row_count = count_rows(shard);
+  const auto packed =
+      std::make_shared<Buffer>(cache_.allocate_buffer(get_bin_column_size(row_count, column.get_bin_count())));
+  BinColumnWriter writer(column.get_bin_count(), packed->get_span<std::byte>(), /*may_omit_bit=*/false);
+  read_bins(shard, column, reuse, [&](std::span<const uint16_t> bins) { writer.append_bins(bins); });
+  return {packed, BinColumnView(packed->get_span<std::byte>().first(writer.finish_column()), row_count,
+                                column.get_bin_count())};
 }
 
 void BinSource::read_bins(RowRange shard, const ManifestColumn& column, Reuse reuse, const BinConsumer& consume) const {
-  if (const SharedBuffer buffer = cache_.find_buffer(get_column_key(shard, column)))
-    return copy_bins(create_view(shard, column, buffer).view, {0, count_rows(shard)}, 0, nullptr, consume);
-  if (!should_cache_column(shard, column, reuse)) return bin_input(shard, column, nullptr, consume);
-  store_column(shard, column, /*is_cached=*/true, [&](const BinConsumer& pack_bins) {
-    bin_input(shard, column, nullptr, [&](std::span<const uint16_t> bins) {
-      pack_bins(bins);
-      consume(bins);
-    });
-  });
+  read_column(shard, column, reuse, {.consume = consume});
 }
 
 void BinSource::read_selected_bins(RowRange shard, const ManifestColumn& column, const RowSelection& selection,
                                    Reuse reuse, const BinConsumer& consume, const BinConsumer& observe) const {
-  if (!observe) {
-    if (selection.get_selected_count() == 0) return;
-    if (const SharedBuffer buffer = cache_.find_buffer(get_column_key(shard, column)))
-      return selection.read_bins(create_view(shard, column, buffer).view, consume);
-    if (!should_cache_column(shard, column, reuse)) return bin_input(shard, column, &selection, consume);
-  }
-  alignas(64) std::array<uint16_t, std::max(kMaxBatchRows, kChunkRowCount) + RowSelection::kPaddingCount> selected_bins;
-  size_t row = 0;
-  read_bins(shard, column, reuse, [&](std::span<const uint16_t> bins) {
-    if (observe) observe(bins);
-    consume(selection.select_values(std::exchange(row, row + bins.size()), bins, selected_bins.data()));
-  });
-}
-
-std::vector<uint32_t> BinSource::list_row_offsets(RowRange shard) const {
-  std::vector<uint32_t> offsets(count_rows(shard));
-  std::iota(offsets.begin(), offsets.end(), 0);
-  return offsets;
+  if (observe || selection.get_selected_count() > 0) read_column(shard, column, reuse, {&selection, consume, observe});
 }
 
 bool BinSource::has_blocks(RowRange shard, const ManifestColumn& column) const {
-  return cache_.contains_entry(get_column_key(shard, column));
+  const BlockColumn stored = describe_column(column);
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  return std::ranges::all_of(pieces->pieces, [&](const Piece& piece) { return blocks_.contains_block(piece, stored); });
 }
 
 void BinSource::prepare_blocks(RowRange shard, const ManifestColumn& column) const {
-  if (has_blocks(shard, column)) return;
-  store_column(shard, column, /*is_cached=*/true,
-               [&](const BinConsumer& consume) { bin_input(shard, column, nullptr, consume); });
+  const BlockColumn stored = describe_column(column);
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  const auto is_missing = [&](const Piece& piece) { return !blocks_.contains_block(piece, stored); };
+  for (const Range run : list_missing_runs(*pieces, is_missing)) {
+    read_input(*pieces, *stored.column,
+               {.indices = run,
+                .needs_block = [](const Piece&) { return true; },
+                .consume_block = create_inserter(stored),
+                .may_skip_rows = false},
+               {});
+  }
+}
+
+SharedBuffer BinSource::extract_block(const ShardPieces& shard, size_t index, const BlockColumn& column,
+                                      const PieceBlock& found) const {
+  const Piece& piece = shard.pieces[index];
+  const RangeSet& unverified_rows = found.block.get_description().unverified_rows;
+  if (found.rows == piece.rows && unverified_rows.empty()) return found.block.get_content();
+  BlockWriter writer(cache_, piece.rows.size(), column.column->get_bin_count());
+  if (!has_counted_rows(context_, shard.shard, piece))
+    return std::make_shared<Buffer>(
+        writer.finish_block(blocks_.describe_block(nullptr, RangeSet({0, piece.rows.size()}))));
+  Output{.consume = [&](std::span<const uint16_t> bins) { writer.append_bins(bins); }}.pass_block(found, 0,
+                                                                                                  piece.rows.size());
+  return std::make_shared<Buffer>(writer.finish_block(blocks_.describe_block(
+      orders_.list_orders(shard)[index].get(),
+      select_offsets(unverified_rows, {piece.rows.begin - found.rows.begin, piece.rows.end - found.rows.begin}))));
 }
 
 Bytes BinSource::export_blocks(RowRange shard, ColumnSpan columns) const {
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   ByteWriter writer;
   for (const ManifestColumn* column : columns) {
-    const SharedBuffer buffer = get_column(shard, *column, Reuse::kUnlikely).buffer;
-    writer.write_string({reinterpret_cast<const char*>(buffer->data()), buffer->size()});
+    const BlockColumn stored = describe_column(*column);
+    std::map<RowRange, SharedBuffer> contents;
+    size_t index = 0;
+    const std::vector<Range> runs = list_missing_runs(*pieces, [&](const Piece& piece) {
+      const std::optional<PieceBlock> found = blocks_.find_block(shard, piece, stored);
+      if (found) contents[piece.rows] = extract_block(*pieces, index, stored, *found);
+      ++index;
+      return !found;
+    });
+    const auto add_block = [&](const Piece& piece, const RowOrder* /*order*/, Buffer content, bool /*is_complete*/) {
+      contents[piece.rows] = std::make_shared<Buffer>(std::move(content));
+    };
+    for (const Range run : runs)
+      read_input(
+          *pieces, *stored.column,
+          {run, [](const Piece&) { return true; }, add_block, nullptr, /*may_skip_rows=*/context_.kind != "prepare"},
+          {});
+    for (const auto& [rows, content] : contents)
+      writer.write_string({content->get_span<char>().data(), content->size()});
   }
   return writer.take_bytes();
 }
 
-void BinSource::import_blocks(RowRange shard, ColumnSpan columns, ByteView encoded) const {
+std::shared_ptr<void> BinSource::import_blocks(RowRange shard, ColumnSpan columns, ByteView encoded) const {
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  const auto pins = std::make_shared<std::vector<SharedBuffer>>();
   ByteReader reader(encoded);
   for (const ManifestColumn* column : columns) {
-    const ByteView content = reader.read_string();
-    Buffer buffer = cache_.allocate_buffer(content.size());
-    std::memcpy(buffer.data(), content.data(), content.size());
-    cache_.insert_buffer(get_column_key(shard, *column), std::move(buffer), SpillPolicy::kAllowed);
+    const BlockColumn stored = describe_column(*column);
+    for (const Piece& piece : pieces->pieces)
+      pins->push_back(blocks_.import_block(piece, stored, reader.read_string()));
   }
+  if (!reader.is_at_end()) throw_internal("cannot import blocks: {} bytes remain", reader.get_remaining().size());
+  return pins;
 }
 
 std::string BinSource::compute_rules_digest(ColumnSpan columns) const {
   ByteWriter writer;
-  writer.write_string(class_digest_);
+  writer.write_string(compute_class_rules_digest(context_));
   // A row's stratum index depends on the strata of the other files.
   writer.write_varint(stratum_texts_.size());
   for (const std::string& text : stratum_texts_) writer.write_string(text);
@@ -383,26 +427,31 @@ std::string BinSource::compute_rules_digest(ColumnSpan columns) const {
 }
 
 ColumnReads BinSource::list_reads(RowRange shard, ColumnSpan columns) const {
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   ColumnReads reads;
   for (const ManifestColumn* column : columns) {
-    if (cache_.contains_entry(get_column_key(shard, *column))) continue;
-    for (const ShardOverlap& part : list_parts(shard, *column)) {
-      if (!part.source) reads.push_back({column->name, part.rows});
-    }
+    const BlockColumn stored = describe_column(*column);
+    for (const Range run :
+         list_missing_runs(*pieces, [&](const Piece& piece) { return !blocks_.may_find_block(piece, stored); }))
+      reads.push_back({column->name, join_rows(*pieces, run)});
   }
   return reads;
 }
 
 void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) const {
-  cache_.prefetch_buffer(get_column_key(shard, column));
+  const BlockColumn stored = describe_column(column);
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  for (const Piece& piece : pieces->pieces) blocks_.prefetch_block(piece, stored);
 }
 
 void BinSource::insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const {
-  if (cache_.contains_entry(get_column_key(shard, column)) || !should_cache_column(shard, column, Reuse::kExpected))
-    return;
-  store_column(shard, column, /*is_cached=*/true, [&](const BinConsumer& consume) {
-    bin_numbers(NumericBinner(column.edges), values, 0, nullptr, consume);
-  });
+  if (!is_caching_cheaper_ || has_blocks(shard, column)) return;
+  const BlockColumn stored = describe_column(column);
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  const auto needs_block = [&](const Piece& piece) {
+    return !blocks_.contains_block(piece, stored) && should_keep_block(piece, stored, Reuse::kExpected);
+  };
+  read_input(*pieces, column, {{0, pieces->pieces.size()}, needs_block, create_inserter(stored), &values}, {});
 }
 
 }  // namespace exactsplit

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -12,8 +14,9 @@
 #include "input/cells/column_values.h"
 #include "model/manifest.h"
 #include "shard/binner_cache.h"
+#include "shard/block_table.h"
+#include "shard/piece_orders.h"
 #include "shard/row_classes.h"
-#include "shard/shard_history.h"
 #include "step/job_context.h"
 
 namespace exactsplit {
@@ -32,9 +35,9 @@ enum class Reuse : uint8_t { kExpected, kUnlikely };
 // Returns whether caching the job's bins costs less than reading the input again.
 bool is_caching_cheaper(const JobContext& context);
 
-// The one reader of bins: from memory, from the spill file, from those of overlapping shards, or from the input. It
-// caches the bins that it computes, also for later jobs, if that costs less than reading the input again. Use it after
-// the validation step. Methods throw as Dataset's reads do. Thread-safe.
+// The one reader of bins: from this worker's blocks, or from the input. It keeps the bins that it computes as blocks,
+// also for later jobs, if that costs less than reading the input again. All of its per-row results are in counting
+// order (PieceOrders). Use it after the validation step. Methods throw as Dataset's reads do. Thread-safe.
 class BinSource {
  public:
   // `context` must outlive the source. Except in insert_column, a `column` stays at its address until the last call.
@@ -80,6 +83,10 @@ class BinSource {
   // Returns the stratum index of each row. Requires has_strata.
   [[nodiscard]] std::vector<uint8_t> list_strata(RowRange shard) const;
 
+  // Lets the blocks of `fine` supply `coarse`, whose edges are some of its edges. Requires a sample. Call it between
+  // steps.
+  void add_coarse_column(const ManifestColumn& coarse, const ManifestColumn& fine) { fine_columns_[&coarse] = &fine; }
+
   [[nodiscard]] BinColumn get_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const;
 
   // Passes the bins of all rows to `consume`.
@@ -96,45 +103,72 @@ class BinSource {
   // Returns the reads of the input that `columns` need, unless their bins are cached.
   [[nodiscard]] ColumnReads list_reads(RowRange shard, ColumnSpan columns) const;
 
-  // Starts to read the column if it is spilled.
+  // Starts to read the column's blocks that are on disk.
   void prefetch_column(RowRange shard, const ManifestColumn& column) const;
 
   // Bins and caches a column whose `values`, one for each row of `shard`, are already in memory.
   void insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const;
 
-  // Returns whether this worker has the column's blocks for all rows of `shard`. Performs no I/O.
+  // Returns whether this worker has the column's blocks for all rows of `shard`. Then reads need no input.
   [[nodiscard]] bool has_blocks(RowRange shard, const ManifestColumn& column) const;
   // Builds and keeps the column's missing blocks, whatever the job's policy for keeping them is.
   void prepare_blocks(RowRange shard, const ManifestColumn& column) const;
   // Returns the blocks of `columns`, and what else reading them needs. Builds those that this worker lacks.
   [[nodiscard]] Bytes export_blocks(RowRange shard, ColumnSpan columns) const;
-  // Keeps the result of export_blocks for equal arguments, if there is room. Throws kInternal if it is malformed.
-  void import_blocks(RowRange shard, ColumnSpan columns, ByteView encoded) const;
+  // Keeps the result of export_blocks for equal arguments, if there is room, and at least while the result is held.
+  // Throws kInternal if it is malformed.
+  std::shared_ptr<void> import_blocks(RowRange shard, ColumnSpan columns, ByteView encoded) const;
 
  private:
-  [[nodiscard]] std::vector<uint8_t> select_sampled_rows(RowRange shard, std::span<const uint8_t> row_values) const;
-  [[nodiscard]] CacheKey get_column_key(RowRange shard, const ManifestColumn& column) const;
-  [[nodiscard]] CacheKey get_column_key(const RowIdentity& rows, const ManifestColumn& column) const;
-  // Returns the shard's input ranges, split by where the column's bins are.
-  [[nodiscard]] std::vector<ShardOverlap> list_parts(RowRange shard, const ManifestColumn& column) const;
-  // Erases the column of each overlapping shard that this worker's shards no longer need.
-  void erase_sources(RowRange shard, const ManifestColumn& column) const;
-  [[nodiscard]] bool should_cache_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const;
-  [[nodiscard]] BinColumn create_view(RowRange shard, const ManifestColumn& column, const SharedBuffer& buffer) const;
-  // `selection` may be null, for all rows.
-  void bin_input(RowRange shard, const ManifestColumn& column, const RowSelection* selection,
-                 const BinConsumer& consume) const;
-  // Packs the bins that `write_bins` passes to its argument, and caches them if `is_cached`.
-  SharedBuffer store_column(RowRange shard, const ManifestColumn& column, bool is_cached,
-                            const std::function<void(const BinConsumer&)>& write_bins) const;
+  // What a read passes on. Either consumer may be empty.
+  struct Output {
+    const RowSelection* selection = nullptr;  // Null for all rows.
+    BinConsumer consume;                      // Takes the selected rows.
+    BinConsumer observe;                      // Takes all rows.
+
+    // Passes on `bins`, which begin at `position`.
+    void pass_bins(size_t position, std::span<const uint16_t> bins) const;
+    // Passes on the `row_count` bins that `found` has for the rows from `position`.
+    void pass_block(const PieceBlock& found, size_t position, size_t row_count) const;
+  };
+  using PieceFilter = std::function<bool(const Piece&)>;
+  // Takes a new block, and whether it has no unverified rows.
+  using BlockConsumer = std::function<void(const Piece&, const RowOrder* order, Buffer content, bool is_complete)>;
+
+  [[nodiscard]] std::shared_ptr<const ShardPieces> get_pieces(RowRange shard) const;
+  // `row_values` has one element for each row of `shard`, in file order.
+  [[nodiscard]] std::vector<uint8_t> order_shard_rows(RowRange shard, std::span<const uint8_t> row_values) const;
+  // Returns the column whose blocks supply `column`.
+  [[nodiscard]] BlockColumn describe_column(const ManifestColumn& column) const;
+  [[nodiscard]] bool should_keep_block(const Piece& piece, const BlockColumn& column, Reuse reuse) const;
+  [[nodiscard]] BlockConsumer create_inserter(const BlockColumn& column) const;
+  // Returns ranges of the indices of adjacent pieces for which `is_missing` holds.
+  [[nodiscard]] static std::vector<Range> list_missing_runs(const ShardPieces& shard, const PieceFilter& is_missing);
+  void read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const Output& output) const;
+  // Reads the adjacent pieces with `indices`, and builds a block of each that `needs_block` accepts. The cells come
+  // from `values` if it is set. Unless `may_skip_rows`, it also reads the row groups without counted rows.
+  struct InputRead {
+    Range indices;
+    PieceFilter needs_block;
+    BlockConsumer consume_block;
+    const NumericBatch* values = nullptr;
+    bool may_skip_rows = true;
+  };
+  void read_input(const ShardPieces& shard, const ManifestColumn& column, const InputRead& read,
+                  const Output& output) const;
+  [[nodiscard]] SharedBuffer extract_block(const ShardPieces& shard, size_t index, const BlockColumn& column,
+                                           const PieceBlock& found) const;
 
   const JobContext& context_;
   JobCache& cache_;
   std::vector<RowRange> sample_;
+  std::string state_prefix_;
   std::vector<std::string> stratum_texts_;
-  std::string class_digest_;
+  std::map<const ManifestColumn*, const ManifestColumn*> fine_columns_;
   bool is_caching_cheaper_;
   bool fits_in_memory_;
+  PieceOrders orders_;
+  BlockTable blocks_;
   mutable BinnerCache binners_;
 };
 

@@ -174,10 +174,11 @@ void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint
     apply_condition(*context.dataset, *condition, rows, final_pass);
 }
 
-RowPredicate ignore_filtered_rows(const JobContext& context, RowRange shard, RowRange rows) {
+RowPredicate ignore_filtered_rows(const JobContext& context, RowRange shard, RowRange rows, RangeSet* ignored_offsets) {
   if (context.job->settings.filter.empty()) return {};
   const std::shared_ptr<const RowClasses> classes = get_row_classes(context, shard);
-  FilteredRows is_filtered{std::span(*classes).subspan(rows.begin - shard.begin, rows.size()), classes};
+  FilteredRows is_filtered{std::span(*classes).subspan(rows.begin - shard.begin, rows.size()), classes,
+                           ignored_offsets};
   // A read skips no row group for another type of predicate.
   if (uses_filtered_rows(context.kind, context.parameters))
     return [is_filtered](uint64_t offset) { return is_filtered(offset); };

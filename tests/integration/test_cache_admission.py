@@ -26,9 +26,11 @@ def test_spills_bins_only_for_a_further_pass_or_a_second_job(tmp_path, max_depth
 
         policy = run_job()
         has_further_pass = max_depth > 1 and not is_guessed
-        assert (read_spilled_bytes(worker) > 0) == has_further_pass
+        # The columns of splits and of the guess are always kept.
+        first_bytes = read_spilled_bytes(worker)
         assert run_job() == policy
-        assert read_spilled_bytes(worker) > 0
+        assert read_spilled_bytes(worker) > 40_000_000
+        assert (first_bytes > read_spilled_bytes(worker) / 4) == has_further_pass
 
 
 def test_repair_of_doubtful_guess_reads_spilled_bins(tmp_path):

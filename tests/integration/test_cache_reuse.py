@@ -1,6 +1,7 @@
 """Jobs on workers that have cached data of other files, or of other rows of the same files."""
 
 import json
+import shutil
 
 import numpy as np
 import pyarrow.csv
@@ -10,6 +11,8 @@ from support.jobs import create_job, create_table, generate_job, replace_values,
 from support.program import Cluster, read_line, run_command
 
 FEATURES = [f"f{index}" for index in range(20)]
+# A directory with this many rows has its own stripe.
+STRIPE_ROWS = 33_001
 
 
 def write_file(path, seed, row_count=3001, **columns):
@@ -45,20 +48,20 @@ def cluster(tmp_path_factory):
 
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])
 def test_job_reads_only_new_files_and_rows_of_new_worker(tmp_path, suffix):
-    paths = [tmp_path / f"data/{index:02}.{suffix}" for index in range(33)]
+    paths = [tmp_path / f"data/{index:02}/a.{suffix}" for index in range(33)]
     for seed, path in enumerate(paths[:30]):
-        write_file(path, seed)
+        write_file(path, seed, STRIPE_ROWS)
     with Cluster(tmp_path / "cluster", 4) as cluster:
         job_path = freeze_job(cluster, tmp_path)
         check_job(cluster, job_path)
         cluster.worker_count = 5
         cluster.start_workers()
         assert check_job(cluster, job_path) <= 0.3
-        write_file(paths[10], 100, row_count=3050)
+        write_file(paths[10], 100, row_count=STRIPE_ROWS + 49)
         assert check_job(cluster, job_path) <= 0.1
         for index in range(3):
-            paths[index].unlink()
-            write_file(paths[30 + index], 30 + index)
+            shutil.rmtree(paths[index].parent)
+            write_file(paths[30 + index], 30 + index, STRIPE_ROWS)
             assert check_job(cluster, job_path) <= 0.1
 
 
@@ -69,20 +72,19 @@ READS_CHECKED_COLUMNS = pytest.mark.xfail(strict=True, reason="a checked column 
     "treatment", [{}, {"strata": "region"}, pytest.param({"check_columns": ["age"]}, marks=READS_CHECKED_COLUMNS)]
 )
 def test_changed_shard_reads_no_column_of_its_unchanged_files(tmp_path, treatment):
-    paths = [tmp_path / f"data/{index}.parquet" for index in range(10)]
+    paths = [tmp_path / f"data/{index}/a.parquet" for index in range(10)]
     for seed, path in enumerate(paths):
         random = np.random.default_rng(100 + seed)
-        write_file(
-            path, seed, region=random.choice(["north", f"region{seed}"], 3001), age=random.integers(80, size=3001)
-        )
+        regions = random.choice(["north", f"region{seed}"], STRIPE_ROWS)
+        write_file(path, seed, STRIPE_ROWS, region=regions, age=random.integers(80, size=STRIPE_ROWS))
     job_input = {"filter": [{"column": "f0", "op": ">", "value": 0.2}]}
     with Cluster(tmp_path / "cluster", 1) as cluster:
         job_path = freeze_job(cluster, tmp_path, input=job_input, treatment=create_job()["treatment"] | treatment)
         check_job(cluster, job_path)
         for index in (4, 0):
-            paths[index].rename(tmp_path / "removed.parquet")
+            paths[index].parent.rename(tmp_path / f"removed{index}")
             assert check_job(cluster, job_path) == 0
-        (tmp_path / "removed.parquet").rename(paths[4])
+        (tmp_path / "removed0").rename(paths[4].parent)
         assert check_job(cluster, job_path) < 0.15
 
 
@@ -150,7 +152,7 @@ def test_new_empty_file_without_feature_is_refused_only_by_earlier_reader_versio
 
 
 def test_shifted_shards_need_no_room_for_second_copy_of_bins(tmp_path):
-    job = json.loads(generate_job(tmp_path, 1_200_000, 100, "--files", 30).read_text())
+    job = json.loads(generate_job(tmp_path, 980_000, 100, "--files", 7).read_text())
     options = ("--threads", 2, "--memory-limit", "512MiB", "--disk-limit", 0)
     with Cluster(tmp_path / "cluster", 1, options) as cluster:
         job |= {"input": {"paths": ["data"]}, "tree": {"max_depth": 2}}

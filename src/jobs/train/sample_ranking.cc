@@ -74,6 +74,7 @@ SampleRanking::SampleRanking(const SearchInput& search, TreePointer tree, std::v
   for (const ManifestColumn* feature : search.features) {
     const bool has_many_bins = feature->edges.size() >= HistogramShape::kStrideMultiple - 1;
     features_.push_back(has_many_bins ? &coarse_columns_.emplace_back(coarsen_column(*feature)) : feature);
+    if (has_many_bins) source_.add_coarse_column(coarse_columns_.back(), *feature);
   }
 }
 

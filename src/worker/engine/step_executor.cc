@@ -6,6 +6,7 @@
 #include "input/io/read_statistics.h"
 #include "input/read_plan.h"
 #include "shard/bin_source.h"
+#include "shard/shard_history.h"
 #include "store/s3_client.h"
 #include "worker/engine/crash_reporter.h"
 #include "worker/exchange/member_finder.h"

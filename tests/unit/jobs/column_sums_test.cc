@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "blocks/job_blocks.h"
 #include "input/dataset.h"
 #include "input/inspection/file_inspection.h"
 #include "model/job.h"
@@ -33,10 +34,12 @@ struct FingerprintWorker {
   TaskRunner task_runner;
   Cache cache{{.memory_bytes = uint64_t{64} << 20}};
   JobCache job_cache{cache};
+  JobBlocks blocks{job_cache};
   std::shared_ptr<const Job> job = create_job();
   Dataset dataset{
       std::make_shared<Inventory>(build_inventory(job->input, {}, task_runner)), *job, {}, job_cache, task_runner};
-  JobContext context{.job = job, .dataset = &dataset, .cache = &job_cache, .task_runner = &task_runner};
+  JobContext context{
+      .job = job, .dataset = &dataset, .cache = &job_cache, .blocks = &blocks, .task_runner = &task_runner};
   std::vector<ManifestColumn> columns;
   std::vector<const ManifestColumn*> column_pointers;
   BinSource bin_source{context};

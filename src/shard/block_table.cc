@@ -1,0 +1,195 @@
+#include "shard/block_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "blocks/job_blocks.h"
+#include "common/hash.h"
+#include "input/dataset.h"
+#include "model/job.h"
+#include "shard/row_classes.h"
+
+namespace exactsplit {
+namespace {
+
+CacheKey get_memory_key(const BlockKey& key) { return {fmt::format("small_block/{}/{}", key.stripe, key.column)}; }
+
+Buffer copy_to_buffer(JobCache& cache, ByteView bytes) {
+  Buffer buffer = cache.allocate_buffer(bytes.size());
+  std::ranges::copy(bytes, buffer.get_span<char>().begin());
+  return buffer;
+}
+
+}  // namespace
+
+BlockTable::BlockTable(const JobContext& context, const PieceOrders& orders, bool is_small)
+    : context_(context),
+      orders_(orders),
+      is_small_(is_small),
+      rules_checksum_(compute_checksum(compute_class_rules_digest(context))) {}
+
+BlockColumn BlockTable::describe_column(const ManifestColumn& column) const {
+  if (column.sha256.empty()) throw_internal("cannot name the blocks of column {:?}: it has no digest", column.name);
+  return {&column,
+          compute_sha256(fmt::format("{}/{}/{}/{}/{}", kBlockFormat, kBinColumnFormat, get_name(column.kind),
+                                     column.sha256, context_.dataset->encode_column_rules(column.name))),
+          context_.dataset->get_column_group(column.name)};
+}
+
+BlockKey BlockTable::get_key(const Piece& piece, RowRange rows, const BlockColumn& column, bool is_complete) const {
+  return {piece.stripe_digest,
+          fmt::format("{}/{:.32}/{:.32}{}", is_complete ? "bins" : "part", column.digest, orders_.get_rules(piece),
+                      piece.format_rows(rows)),
+          column.group};
+}
+
+SharedBuffer BlockTable::find_import(const BlockKey& key) const {
+  const std::lock_guard lock(mutex_);
+  if (imports_.empty()) return nullptr;
+  const auto entry = imports_.find(key.stripe + key.column);
+  return entry == imports_.end() ? nullptr : entry->second.lock();
+}
+
+bool BlockTable::contains_content(const BlockKey& key) const {
+  return (is_small_ && context_.cache->contains_entry(get_memory_key(key))) || context_.blocks->contains_block(key) ||
+         find_import(key) != nullptr;
+}
+
+SharedBuffer BlockTable::find_content(const BlockKey& key) const {
+  SharedBuffer content = find_import(key);
+  if (!content && is_small_) content = context_.cache->find_buffer(get_memory_key(key));
+  return content ? content : context_.blocks->find_block(key);
+}
+
+void BlockTable::erase_content(const BlockKey& key) const {
+  context_.cache->erase_entry(get_memory_key(key));
+  context_.blocks->erase_block(key);
+}
+
+std::optional<RowRange> BlockTable::find_block_rows(const Piece& piece, const BlockColumn& column,
+                                                    bool is_complete) const {
+  for (const RowRange rows : piece.block_rows) {
+    if (contains_content(get_key(piece, rows, column, is_complete)) &&
+        (rows == piece.rows || !orders_.is_sorted(piece) || orders_.contains_order(piece, rows))) {
+      return rows;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<PieceBlock> BlockTable::load_block(const Piece& piece, RowRange rows, const BlockColumn& column,
+                                                 bool is_complete) const {
+  const BlockKey key = get_key(piece, rows, column, is_complete);
+  SharedBuffer content = find_content(key);
+  if (!content) return std::nullopt;
+  const Range block_rows{piece.rows.begin - rows.begin, piece.rows.end - rows.begin};
+  PieceBlock found{Block(std::move(content), rows.size(), column.column->get_bin_count()), rows, RangeSet(block_rows)};
+  if (!found.block.get_bins()) return found;
+  const uint64_t digest = found.block.get_description().order_digest;
+  uint64_t expected_digest = 0;
+  if (orders_.is_sorted(piece) && rows == piece.rows) {
+    if (piece.order_digest.compare_exchange_strong(expected_digest, digest)) expected_digest = digest;
+  } else if (orders_.is_sorted(piece)) {
+    const RowOrderPointer order = orders_.find_order(piece, rows);
+    if (!order) return std::nullopt;
+    expected_digest = order->get_digest();
+    found.positions = order->find_positions(block_rows);
+  }
+  if (digest == expected_digest) return found;
+  erase_content(key);
+  return std::nullopt;
+}
+
+bool BlockTable::has_counted_bins(RowRange shard, const Piece& piece, const PieceBlock& found) const {
+  const BlockDescription& description = found.block.get_description();
+  if (description.rules_checksum == rules_checksum_) return true;
+  const std::shared_ptr<const RowClasses> classes = get_row_classes(context_, shard);
+  return std::ranges::all_of(description.unverified_rows.get_ranges(), [&](Range offsets) {
+    const RowRange rows =
+        piece.rows.compute_intersection({found.rows.begin + offsets.begin, found.rows.begin + offsets.end});
+    return rows.empty() || std::ranges::all_of(std::span(*classes).subspan(rows.begin - shard.begin, rows.size()),
+                                               [](uint8_t row_class) { return row_class == kFilteredRowClass; });
+  });
+}
+
+bool BlockTable::contains_block(const Piece& piece, const BlockColumn& column) const {
+  if (find_block_rows(piece, column, /*is_complete=*/true)) return true;
+  const std::optional<RowRange> rows = find_block_rows(piece, column, /*is_complete=*/false);
+  const std::optional<PieceBlock> found = rows ? load_block(piece, *rows, column, /*is_complete=*/false) : std::nullopt;
+  return found && found->block.get_description().rules_checksum == rules_checksum_;
+}
+
+bool BlockTable::may_find_block(const Piece& piece, const BlockColumn& column) const {
+  return find_block_rows(piece, column, /*is_complete=*/true) || find_block_rows(piece, column, /*is_complete=*/false);
+}
+
+std::optional<PieceBlock> BlockTable::find_block(RowRange shard, const Piece& piece, const BlockColumn& column) const {
+  for (const bool is_complete : {true, false}) {
+    for (const RowRange rows : piece.block_rows) {
+      std::optional<PieceBlock> found = load_block(piece, rows, column, is_complete);
+      if (found && (is_complete || has_counted_bins(shard, piece, *found))) return found;
+    }
+  }
+  return std::nullopt;
+}
+
+void BlockTable::prefetch_block(const Piece& piece, const BlockColumn& column) const {
+  for (const bool is_complete : {true, false}) {
+    if (const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete))
+      return context_.blocks->prefetch_block(get_key(piece, *rows, column, is_complete));
+  }
+}
+
+BlockDescription BlockTable::describe_block(const RowOrder* order, RangeSet unverified_rows) const {
+  return {order != nullptr ? order->get_digest() : 0, std::move(unverified_rows), rules_checksum_};
+}
+
+bool BlockTable::can_keep_block(const Piece& piece, const BlockColumn& column) const {
+  const size_t size_bytes = get_bin_column_size(piece.rows.size(), column.column->get_bin_count());
+  return is_small_ ? context_.cache->can_keep_in_memory(size_bytes) : context_.blocks->can_keep_block(size_bytes);
+}
+
+SharedBuffer BlockTable::insert_block(const Piece& piece, const BlockColumn& column, Buffer content,
+                                      bool is_complete) const {
+  // The new block replaces one that lacks rows which this job counts.
+  if (const BlockKey key = get_key(piece, piece.rows, column, /*is_complete=*/false); contains_content(key))
+    erase_content(key);
+  const BlockKey key = get_key(piece, piece.rows, column, is_complete);
+  return is_small_ ? context_.cache->insert_buffer(get_memory_key(key), std::move(content), SpillPolicy::kNever)
+                   : context_.blocks->insert_block(key, std::move(content));
+}
+
+void BlockTable::insert_order(const Piece& piece, const BlockColumn& column, const RowOrder* order) const {
+  if (order != nullptr && !is_small_) orders_.store_order(piece, *order, column.group);
+}
+
+SharedBuffer BlockTable::import_block(const Piece& piece, const BlockColumn& column, ByteView content) const {
+  const auto buffer = std::make_shared<Buffer>(copy_to_buffer(*context_.cache, content));
+  const bool is_complete =
+      Block(buffer, piece.rows.size(), column.column->get_bin_count()).get_description().unverified_rows.empty();
+  SharedBuffer kept = insert_block(piece, column, std::move(*buffer), is_complete);
+  // The pin has its own reference count, because the cache may hold the content for longer.
+  SharedBuffer pin(std::make_shared<SharedBuffer>(kept), kept.get());
+  const BlockKey key = get_key(piece, piece.rows, column, is_complete);
+  const std::lock_guard lock(mutex_);
+  std::erase_if(imports_, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<const Buffer>& entry = imports_[key.stripe + key.column];
+  if (SharedBuffer earlier_pin = entry.lock()) return earlier_pin;
+  entry = pin;
+  return pin;
+}
+
+// Without a stored manifest, the edges follow from all rows that pass the filter.
+bool BlockTable::record_search(const Piece& piece, const BlockColumn& column) const {
+  if (piece.was_searched == 0) {
+    const std::string edges = context_.job->manifest.value_or(compute_row_class_digest(context_));
+    const BlockKey key{piece.stripe_digest, "search/" + edges, column.group};
+    const std::string job = fmt::format("{}/{}", context_.job_id, context_.record_checksum);
+    const SharedBuffer first_job = context_.blocks->find_block(key);
+    if (!first_job) context_.blocks->insert_block(key, copy_to_buffer(*context_.cache, job));
+    piece.was_searched = first_job && !std::ranges::equal(first_job->get_span<char>(), job) ? 1 : -1;
+  }
+  return piece.was_searched > 0;
+}
+
+}  // namespace exactsplit

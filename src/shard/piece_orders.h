@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "blocks/block_key.h"
+#include "cache/cache.h"
+#include "shard/row_order.h"
+#include "shard/shard_pieces.h"
+#include "step/job_context.h"
+
+namespace exactsplit {
+
+// Null stands for file order.
+using RowOrderPointer = std::shared_ptr<const RowOrder>;
+
+// Returns whether the job's filter keeps any row of `piece`. Throws as get_row_classes does.
+bool has_counted_rows(const JobContext& context, RowRange shard, const Piece& piece);
+
+// The counting order of pieces: by a hash of the treatment's text, so that the counters of one treatment are in use at
+// a time (journal/counting-order.md). It is a function of the rows and of get_rules(), whatever the job's filter, label
+// and list of treatments are. Thread-safe.
+class PieceOrders {
+ public:
+  // `context` must outlive this object.
+  explicit PieceOrders(const JobContext& context);
+
+  // Returns false if the stripe of `piece` has file order.
+  [[nodiscard]] bool is_sorted(const Piece& piece) const;
+  // Returns what determines the order, besides the rows.
+  [[nodiscard]] ByteView get_rules(const Piece& piece) const { return is_sorted(piece) ? rules_digest_ : ByteView(); }
+
+  // Returns the order of each piece, which is arbitrary for one without counted rows. Concurrent callers share the
+  // work. Throws as Dataset's reads do.
+  [[nodiscard]] std::vector<RowOrderPointer> list_orders(const ShardPieces& shard) const;
+
+  // These take one of the block_rows of a sorted piece, and read no input. find_order returns null if it is unknown.
+  [[nodiscard]] RowOrderPointer find_order(const Piece& piece, RowRange rows) const;
+  [[nodiscard]] bool contains_order(const Piece& piece, RowRange rows) const;
+
+  // Keeps `order` beside a block of the piece's rows and `column_group`.
+  void store_order(const Piece& piece, const RowOrder& order, uint32_t column_group) const;
+
+ private:
+  [[nodiscard]] BlockKey get_block_key(const Piece& piece, RowRange rows) const;
+  [[nodiscard]] CacheKey get_cache_key(const Piece& piece, RowRange rows) const;
+  [[nodiscard]] std::vector<uint8_t> read_keys(const Piece& piece) const;
+  [[nodiscard]] RowOrderPointer get_order(RowRange shard, const Piece& piece) const;
+  [[nodiscard]] ColumnReads list_reads(const ShardPieces& shard) const;
+
+  const JobContext& context_;
+  std::string rules_digest_;  // Empty without a treatment column.
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/range_set.h"
+#include "shard/shared_tasks.h"
+#include "step/job_context.h"
+
+namespace exactsplit {
+
+// The rows that one input range of a shard has in one stripe: the unit of counting order and of a block.
+struct Piece {
+  RowRange rows;
+  size_t first_position = 0;  // Among the shard's rows in counting order.
+  RowRange stripe;
+  std::string stripe_digest;
+  // The rows of the blocks that could supply `rows`: those themselves, and then any larger ones.
+  std::vector<RowRange> block_rows;
+
+  // Facts that are found once. 0 stands for an unknown one.
+  mutable std::atomic<uint64_t> order_digest = 0;
+  mutable std::atomic<int8_t> has_counted_rows = 0;  // 1 or -1.
+  mutable std::atomic<int8_t> was_searched = 0;      // 1 or -1.
+
+  // Returns a text that names `rows` among those of the stripe. It is empty for all.
+  [[nodiscard]] std::string format_rows(RowRange part) const;
+};
+
+// A shard's pieces, in row order. Thread-safe.
+struct ShardPieces {
+  // `input_ranges` are ascending rows of `shard`. Performs no I/O.
+  ShardPieces(const Dataset& dataset, RowRange shard_rows, std::span<const RowRange> input_ranges);
+
+  [[nodiscard]] uint64_t estimate_memory_size() const;
+
+  RowRange shard;
+  std::deque<Piece> pieces;
+  mutable SharedTasks order_tasks;
+  mutable std::atomic<bool> has_started_orders = false;
+};
+
+}  // namespace exactsplit
