@@ -53,7 +53,8 @@ class ExtendedStep final : public Step {
   }
 
   [[nodiscard]] TileTask convert_task(const TileTask& task) const {
-    return task.tile_index < first_extension_index_ ? task : TileTask{task.tile_index - first_extension_index_};
+    if (task.tile_index >= first_extension_index_) return {task.tile_index - first_extension_index_};
+    return task.next_tile_index < first_extension_index_ ? task : TileTask{task.tile_index, task.owner_has_state};
   }
 
   std::unique_ptr<Step> step_;

@@ -13,7 +13,7 @@ constexpr uint32_t kTileCount = 400;  // A step takes 20 s.
 constexpr size_t kMaxRepeatedTileCount = 40;
 
 // Returns a cluster that has finished 85% of the second of two steps.
-std::unique_ptr<SimulatedCluster> start_job(size_t machine_count, uint32_t radix = 32, uint32_t team_size = 1) {
+std::unique_ptr<SimulatedCluster> start_job(size_t machine_count, uint32_t radix = 32, uint32_t row_group_width = 1) {
   auto cluster = std::make_unique<SimulatedCluster>(SimulationOptions{.machine_count = machine_count,
                                                                       .radix = radix,
                                                                       .window_tile_count = 40,
@@ -22,7 +22,7 @@ std::unique_ptr<SimulatedCluster> start_job(size_t machine_count, uint32_t radix
                                                                               .min_tile_count = kTileCount,
                                                                               .max_tile_count = kTileCount,
                                                                               .group_count = kTileCount,
-                                                                              .team_size = team_size}});
+                                                                              .row_group_width = row_group_width}});
   EXPECT_TRUE(cluster->run_until([&] { return cluster->finalized_tile_count >= kTileCount * 185 / 100; }, 100));
   return cluster;
 }
@@ -40,9 +40,9 @@ size_t count_repeated_tiles(SimulatedCluster& cluster) {
 }
 
 TEST(CheckpointTest, ContinuesOnANewClusterOfAnySize) {
-  for (const uint32_t team_size : {1, 4}) {
+  for (const uint32_t row_group_width : {1, 4}) {
     for (const size_t restarted_count : {1, 5, 16}) {
-      const auto cluster = start_job(16, /*radix=*/4, team_size);
+      const auto cluster = start_job(16, /*radix=*/4, row_group_width);
       replace_cluster(*cluster, restarted_count, /*is_silent=*/restarted_count == 5);
       EXPECT_LE(count_repeated_tiles(*cluster), kMaxRepeatedTileCount) << "restarted_count=" << restarted_count;
     }

@@ -32,7 +32,7 @@ SimulationOptions create_guessed_job_options(size_t machine_count) {
                   .min_tile_count = 1000,
                   .max_tile_count = 1000,
                   .group_count = 1000,
-                  .team_size = 8,
+                  .row_group_width = 8,
                   .shard_setup_cost = 30,
                   .short_step_count = kShortStepCount},
           .tile_seconds = 0.02,

@@ -117,7 +117,7 @@ TEST(BlockedReadTest, ReplacesMemberWhileStoreRequestsOfFirstMemberHang) {
 }
 
 // A worker holds the job's memory until it discards its participant.
-TEST(BlockedReadTest, DetachesFormerTeamMemberWhoseTasksBlock) {
+TEST(BlockedReadTest, DetachesFormerHolderWhoseTasksBlock) {
   for (int run_index = 0; run_index < 20; ++run_index) {
     const bool is_draining = run_index == 0;
     SimulatedCluster cluster(create_guessed_job_options(8));

@@ -9,7 +9,7 @@ namespace exactsplit {
 namespace {
 
 // Two steps of about 13 s, of which merging takes a quarter.
-SimulationOptions create_options(size_t machine_count, uint32_t tile_count = 200, uint32_t team_size = 1) {
+SimulationOptions create_options(size_t machine_count, uint32_t tile_count = 200, uint32_t row_group_width = 1) {
   return {.machine_count = machine_count,
           .window_tile_count = 40,
           .job = {.row_count = 4'000'000'000,
@@ -17,7 +17,7 @@ SimulationOptions create_options(size_t machine_count, uint32_t tile_count = 200
                   .min_tile_count = tile_count,
                   .max_tile_count = tile_count,
                   .group_count = tile_count,
-                  .team_size = team_size},
+                  .row_group_width = row_group_width},
           .merge_seconds = 0.005};
 }
 
@@ -78,12 +78,12 @@ TEST(JoinTest, RegainsAllMembersAfterARollingRestartWithinAStep) {
   EXPECT_EQ(check_rolling_restart(create_options(12, 400)), 12);
 }
 
-// The parameter is the team size.
-using TeamJoinTest = testing::TestWithParam<uint32_t>;
-INSTANTIATE_TEST_SUITE_P(TeamSizes, TeamJoinTest, testing::Values(1, 4));
+// The parameter is the width of a row group.
+using RowGroupJoinTest = testing::TestWithParam<uint32_t>;
+INSTANTIATE_TEST_SUITE_P(Widths, RowGroupJoinTest, testing::Values(1, 4));
 
-TEST_P(TeamJoinTest, LosesLittleToARollingRestartWithinAStep) {
-  // Each epoch discards the running tasks. A team's then take 0.1 s, about as long as at full size.
+TEST_P(RowGroupJoinTest, LosesLittleToARollingRestartWithinAStep) {
+  // Each epoch discards the running tasks. A row group's then take 0.1 s, about as long as at full size.
   SimulationOptions options = create_options(12, 400, GetParam());
   options.tile_seconds /= 2;
   options.merge_seconds /= 2;
@@ -91,7 +91,7 @@ TEST_P(TeamJoinTest, LosesLittleToARollingRestartWithinAStep) {
 }
 
 // With tasks of full length, a worker must still leave the job before its process exits.
-TEST_P(TeamJoinTest, LeavesWithinTheDrainTimeout) {
+TEST_P(RowGroupJoinTest, LeavesWithinTheDrainTimeout) {
   constexpr Seconds kDrainTimeout = 15;
   for (const uint32_t tile_count : {200, 400}) {
     SimulatedCluster cluster(create_options(12, tile_count, GetParam()));
@@ -106,7 +106,7 @@ TEST_P(TeamJoinTest, LeavesWithinTheDrainTimeout) {
   }
 }
 
-TEST_P(TeamJoinTest, UsesWorkersThatStartWithinAStep) {
+TEST_P(RowGroupJoinTest, UsesWorkersThatStartWithinAStep) {
   SimulatedCluster cluster(create_options(12, 200, GetParam()));
   cluster.run_until([&] { return !cluster.store.plans.empty(); }, 60);
   for (size_t machine = 2; machine < 12; ++machine) cluster.crash_machine(machine, /*is_silent=*/false);

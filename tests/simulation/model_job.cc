@@ -22,6 +22,13 @@ uint64_t ModelJob::compute_state(const DecisionLog& decisions) {
   return compute_checksum(decisions.empty() ? "" : *decisions.back());
 }
 
+void ModelJob::summarize_columns(wire::JobSummary& summary) const {
+  constexpr uint64_t kTableBytesPerGroup = 4'500'000;
+  summary.set_column_groups(std::string(std::min(group_count, column_group_count), 8));
+  summary.set_table_bytes(kTableBytesPerGroup * summary.column_groups().size());
+  summary.set_requested_row_group_width(row_group_width);
+}
+
 PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
   PreparedStep step{.merge_entry = [](uint64_t /*key*/, ByteView entry, Bytes& merged) {
     if (entry > merged) merged = entry;
@@ -37,7 +44,7 @@ PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
   const double long_step_count = step_count - short_step_count;
   step.layout.progress_begin = static_cast<double>(decisions.size() - short_step_count) / long_step_count;
   step.layout.progress_end = step.layout.progress_begin + 1 / long_step_count;
-  step.layout.team_size = team_size;
+  for (TileLayout& tile : step.layout.tiles) tile.column_group = tile.group_index % column_group_count;
   step.layout.shard_setup_cost = shard_setup_cost;
   return step;
 }

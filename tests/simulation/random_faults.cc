@@ -80,7 +80,7 @@ SimulationOptions create_random_options(uint64_t seed) {
               .group_count = draw_up_to(32)},
       .tile_seconds = 0.02 * draw_up_to(10),
       .replica_count = draw_up_to(4) == 1 ? draw_up_to(3) : 0};
-  options.job.team_size = draw_up_to(2) == 1 ? 1 : draw_up_to(8);
+  options.job.row_group_width = draw_up_to(2) == 1 ? 1 : draw_up_to(8);
   options.job.shard_setup_cost = draw_up_to(2) - 1;
   return options;
 }

@@ -1,4 +1,4 @@
-// Bounds the simulated time, messages and merges of teams and task stealing.
+// Bounds the simulated time, messages and merges of row groups and task stealing.
 
 #include <gtest/gtest.h>
 
@@ -9,7 +9,7 @@ namespace exactsplit {
 namespace {
 
 // Two steps of 10 s, with a credit window of 2 s.
-SimulationOptions create_options(size_t machine_count, uint32_t team_size = 1) {
+SimulationOptions create_options(size_t machine_count, uint32_t row_group_width = 1) {
   return {.machine_count = machine_count,
           .window_tile_count = 40,
           .job = {.row_count = 4'000'000'000,
@@ -17,12 +17,12 @@ SimulationOptions create_options(size_t machine_count, uint32_t team_size = 1) {
                   .min_tile_count = 200,
                   .max_tile_count = 200,
                   .group_count = 200,
-                  .team_size = team_size}};
+                  .row_group_width = row_group_width}};
 }
 
-// Two steps with the costs of a guessed pass at full size, in which tables take 40% of the time without teams.
-SimulationOptions create_pass_options(uint32_t team_size) {
-  SimulationOptions options = create_options(25, team_size);
+// Two steps with the costs of a guessed pass at full size, in which tables take 40% of the time without row groups.
+SimulationOptions create_pass_options(uint32_t row_group_width) {
+  SimulationOptions options = create_options(25, row_group_width);
   options.window_tile_count = 75;
   options.job.min_tile_count = options.job.max_tile_count = options.job.group_count = 1000;
   options.job.shard_setup_cost = 40;
@@ -106,9 +106,9 @@ TEST(StealingTest, StealsNothingAfterAReaderHasCrashed) {
   }
 }
 
-TEST(StealingTest, FormsNoTeamsAfterAReaderHasCrashed) {
-  const auto count_prepared_shards = [](uint32_t team_size) {
-    SimulationOptions options = create_options(25, team_size);
+TEST(StealingTest, HasNoHoldersAfterAReaderHasCrashed) {
+  const auto count_prepared_shards = [](uint32_t row_group_width) {
+    SimulationOptions options = create_options(25, row_group_width);
     options.has_crashed_reader = true;
     SimulatedCluster cluster(options);
     measure_job(cluster);
@@ -129,8 +129,8 @@ TEST(StealingTest, BalancesAMemberOfHalfTheSpeedWithoutANewPlan) {
   }
 }
 
-TEST(StealingTest, StealsNothingAndFormsNoTeamWithoutReplicas) {
-  SimulationOptions options = create_options(9, /*team_size=*/3);
+TEST(StealingTest, StealsNothingAndFormsNoRowGroupWithoutReplicas) {
+  SimulationOptions options = create_options(9, /*row_group_width=*/0);
   options.replica_count = 1;
   SimulatedCluster cluster(options);
   cluster.workers[3]->slowdown = 2;
@@ -156,8 +156,8 @@ TEST(StealingTest, FollowsSpeedsThatChangeWithinAStep) {
 }
 
 TEST(StealingTest, FinishesInTheNextEpochAfterTasksWereStolen) {
-  for (const uint32_t team_size : {1, 4}) {
-    SimulatedCluster cluster(create_options(25, team_size));
+  for (const uint32_t row_group_width : {1, 4}) {
+    SimulatedCluster cluster(create_options(25, row_group_width));
     cluster.run_until([&] { return cluster.decision_count == 1; }, 60);
     cluster.workers[3]->slowdown = 2;
     ASSERT_TRUE(cluster.run_until([&] { return cluster.finalized_tile_count > 320; }, 60));
@@ -169,8 +169,8 @@ TEST(StealingTest, FinishesInTheNextEpochAfterTasksWereStolen) {
 }
 
 TEST(StealingTest, FollowsSpeedsWhenShardsAndTablesHaveCosts) {
-  for (const uint32_t team_size : {1, 4}) {
-    SimulatedCluster cluster(create_pass_options(team_size));
+  for (const uint32_t row_group_width : {1, 4}) {
+    SimulatedCluster cluster(create_pass_options(row_group_width));
     alternate_speeds(cluster);
     // Without stealing, members alone lose 23 s.
     EXPECT_LT(measure_lost_time(cluster), 6);
@@ -178,18 +178,18 @@ TEST(StealingTest, FollowsSpeedsWhenShardsAndTablesHaveCosts) {
   }
 }
 
-TEST(TeamTest, GivesASlowMemberFewerTilesWithoutPreparingFurtherShards) {
-  SimulationOptions options = create_options(4, /*team_size=*/4);
+TEST(RowGroupTest, GivesASlowMemberFewerTilesWithoutPreparingFurtherShards) {
+  SimulationOptions options = create_options(4, /*row_group_width=*/4);
   SimulatedCluster cluster(options);
   cluster.workers[3]->slowdown = 2;
-  // An eighth of the team's speed is missing, which must cost 2.9 s.
+  // An eighth of the row group's speed is missing, which must cost 2.9 s.
   EXPECT_LT(measure_lost_time(cluster), 4);
   EXPECT_EQ(cluster.prepared_shard_count, 2 * 4 * 4 * options.shards_per_machine);
   EXPECT_EQ(cluster.store.plans.size(), 1);
 }
 
-TEST(TeamTest, ReturnsTilesToAMemberThatRecovers) {
-  SimulatedCluster cluster(create_options(4, /*team_size=*/4));
+TEST(RowGroupTest, ReturnsTilesToAMemberThatRecovers) {
+  SimulatedCluster cluster(create_options(4, /*row_group_width=*/4));
   cluster.workers[3]->slowdown = 2;
   cluster.run_until_outcome(5);
   ASSERT_GT(cluster.stolen_task_count, 0);
@@ -200,17 +200,17 @@ TEST(TeamTest, ReturnsTilesToAMemberThatRecovers) {
   EXPECT_EQ(cluster.stolen_task_count, stolen_task_count);
 }
 
-TEST(TeamTest, LosesLittleToALostMember) {
-  SimulatedCluster cluster(create_pass_options(/*team_size=*/4));
+TEST(RowGroupTest, LosesLittleToALostMember) {
+  SimulatedCluster cluster(create_pass_options(/*row_group_width=*/4));
   cluster.run_until([&] { return cluster.finalized_tile_count >= 1500; }, 60);
   cluster.crash_machine(2, /*is_silent=*/false);
   EXPECT_LT(measure_lost_time(cluster), 4);
   EXPECT_EQ(cluster.store.plans.size(), 2);
 }
 
-TEST(TeamTest, ToleratesAVerySlowOrPausedMember) {
+TEST(RowGroupTest, ToleratesAVerySlowOrPausedMember) {
   for (const bool is_paused : {false, true}) {
-    SimulatedCluster cluster(create_pass_options(/*team_size=*/4));
+    SimulatedCluster cluster(create_pass_options(/*row_group_width=*/4));
     cluster.run_until([&] { return cluster.finalized_tile_count >= 1500; }, 60);
     cluster.workers[2]->slowdown = 10;
     if (is_paused) cluster.workers[2]->pause_end_time = 1000;
@@ -218,8 +218,8 @@ TEST(TeamTest, ToleratesAVerySlowOrPausedMember) {
   }
 }
 
-TEST(TeamTest, SendsOneSumAndOneCreditForEachTeamAndTile) {
-  SimulatedCluster cluster(create_options(24, /*team_size=*/4));
+TEST(RowGroupTest, SendsOneSumAndOneCreditForEachRowGroupAndTile) {
+  SimulatedCluster cluster(create_options(24, /*row_group_width=*/4));
   measure_job(cluster);
   constexpr size_t kTaskCount = 6 * 400;
   EXPECT_EQ(cluster.computed_tile_count + cluster.stolen_task_count, kTaskCount);

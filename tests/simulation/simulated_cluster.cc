@@ -13,10 +13,12 @@ constexpr Seconds kOverdueLeaseAge = 3;
 SimulatedCluster::SimulatedCluster(const SimulationOptions& simulation_options)
     : options(simulation_options),
       workers(options.machine_count),
+      disks(options.disks),
       contacts(options.machine_count),
       random_(options.seed),
       expected_decisions_(options.job.compute_expected_decisions()),
       is_silent_(options.machine_count) {
+  disks.resize(options.machine_count);
   const size_t started_count = std::min(options.machine_count, options.started_machine_count);
   for (size_t machine = 0; machine < started_count; ++machine) start_machine(machine);
   workers[draw_index(started_count)]->accept_job();

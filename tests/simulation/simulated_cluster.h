@@ -19,6 +19,9 @@ class SafetyViolation : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The rows whose blocks a machine has, by column group.
+using SimulatedDisk = std::map<uint32_t, RangeSet>;
+
 struct SimulationOptions {
   uint64_t seed = 0;
   size_t machine_count = 1;
@@ -36,6 +39,10 @@ struct SimulationOptions {
   Seconds tick_seconds = 0.25;              // A worker's are 0.05 s apart, which is slower to simulate.
   Seconds load_seconds = 0;                 // Before a participant's first step.
   size_t started_machine_count = SIZE_MAX;  // The others are down until start_machine.
+  double stored_block_cost = 1;       // Of a task over stored blocks. Below 1, each task leaves its blocks on the disk.
+  uint64_t block_capacity_bytes = 0;  // That workers report.
+  bool moves_blocks = false;
+  std::vector<SimulatedDisk> disks;  // By machine, from an earlier job. May be shorter than machine_count.
 };
 
 struct NetworkConditions {
@@ -96,6 +103,8 @@ class SimulatedCluster {
   uint64_t shared_link_message_count = 0;
   SimulatedStore store;
   std::vector<std::shared_ptr<SimulatedWorker>> workers;  // By machine. Null while it is down.
+  std::vector<SimulatedDisk> disks;                       // By machine. They survive crashes.
+  uint64_t built_row_count = 0;  // The sum over column groups of the rows whose blocks were built.
   size_t decision_count = 0;
   size_t computed_tile_count = 0;
   size_t finalized_tile_count = 0;

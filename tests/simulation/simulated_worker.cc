@@ -152,7 +152,7 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
         ParticipantOptions{.job_id = "job",
                            .identity = identity,
                            .radix = options.radix,
-                           .shard_rows = options.job.row_count / options.machine_count / options.shards_per_machine + 1,
+                           .shard_rows = get_shard_rows(),
                            .collect_statistics =
                                [this] {
                                  wire::MemberStatistics statistics;
@@ -194,12 +194,49 @@ void SimulatedWorker::perform_action(const PrepareStep& action) {
   load_end_time_ = std::min(load_end_time_, cluster_.now + cluster_.options.load_seconds);
   state_ = ModelJob::compute_state(action.decisions);
   PreparedStep step = cluster_.options.job.prepare_step(action.decisions);
-  step.layout.team_setup_seconds =
-      (step.layout.team_size - 1) * step.layout.shard_setup_cost * cluster_.options.tile_seconds;
+  step.stored_groups = find_stored_groups();
   layouts_[action.token.step_index] = step.layout;
   schedule_reply(
       std::max(0.0, load_end_time_ - cluster_.now) + cluster_.draw_number(0.02),
       [token = action.token, step](Participant& participant) { participant.handle_step_prepared(token, step); });
+}
+
+uint64_t SimulatedWorker::get_shard_rows() const {
+  const SimulationOptions& options = cluster_.options;
+  return options.job.row_count / options.machine_count / options.shards_per_machine + 1;
+}
+
+std::vector<StoredStripe> SimulatedWorker::list_stored_stripes(const RangeSet& rows) const {
+  const SimulatedDisk& disk = cluster_.disks[machine_];
+  std::set<uint64_t> bounds{0, cluster_.options.job.row_count};
+  for (const auto& [group, stored_rows] : disk) {
+    for (const Range range : stored_rows.get_ranges()) bounds.insert({range.begin, range.end});
+  }
+  std::vector<StoredStripe> stripes;
+  for (auto bound = std::next(bounds.begin()); bound != bounds.end(); ++bound) {
+    ColumnGroupSet groups;
+    for (const auto& [group, stored_rows] : disk) groups[group] = stored_rows.contains(*bound - 1);
+    const RangeSet pieces = rows.compute_intersection(RangeSet({*std::prev(bound), *bound}));
+    for (const Range piece : pieces.get_ranges()) stripes.push_back({piece, groups});
+  }
+  return stripes;
+}
+
+ColumnGroupSet SimulatedWorker::find_stored_groups() const {
+  const ParticipantState& state = participant_->get_state();
+  if (cluster_.disks[machine_].empty() || !state.is_member()) return {};
+  return find_common_groups(list_stored_stripes(state.plan->list_row_group_rows(*state.find_own_slot())));
+}
+
+// A column group's later tiles find the blocks that its first one has built.
+double SimulatedWorker::use_blocks(std::optional<uint32_t> column_group, RowRange shard) {
+  const double stored_cost = cluster_.options.stored_block_cost;
+  if (!column_group || stored_cost == 1) return 1;
+  RangeSet& stored_rows = cluster_.disks[machine_][*column_group];
+  const uint64_t built_row_count = RangeSet(shard).compute_difference(stored_rows).size();
+  stored_rows.insert(shard);
+  cluster_.built_row_count += built_row_count;
+  return std::lerp(stored_cost, 1, static_cast<double>(built_row_count) / static_cast<double>(shard.size()));
 }
 
 double SimulatedWorker::compute_share(RowRange rows) const {
@@ -224,7 +261,14 @@ void SimulatedWorker::perform_action(const ComputeTile& action) {
   ++(action.is_stolen ? cluster_.stolen_task_count : cluster_.computed_tile_count);
   TileComputed result{action.task.tile_index, action.shards};
   std::vector<Seconds> shard_seconds;
-  const RangeSet readable_rows = list_readable_rows();
+  RangeSet readable_rows = list_readable_rows();
+  const std::optional<uint32_t> column_group =
+      layouts_.at(action.token.step_index).tiles[action.task.tile_index].column_group;
+  // A member gets the blocks of local files from the other members of its row group.
+  if (const ParticipantState& state = participant_->get_state();
+      column_group && cluster_.options.replica_count != 0 && state.is_current(action.token) && state.is_member()) {
+    readable_rows.insert(state.plan->list_row_group_rows(*state.find_own_slot()));
+  }
   for (const RowRange shard : action.shards) {
     if (!RangeSet(shard).compute_difference(readable_rows).empty()) {
       throw SafetyViolation(fmt::format("machine={} cannot read rows {}", machine_, RangeSet(shard).to_string()));
@@ -238,7 +282,9 @@ void SimulatedWorker::perform_action(const ComputeTile& action) {
   result.partials.resize(kept_count);
   result.partials.push_back(sum);
   const auto run_part = [=, this, table_seconds = cluster_.options.table_seconds * slowdown](size_t index) {
-    return shard_seconds[index] * count_shard(action.shards[index]) + (index == 0 ? table_seconds : 0);
+    return shard_seconds[index] *
+               (count_shard(action.shards[index]) - 1 + use_blocks(column_group, action.shards[index])) +
+           (index == 0 ? table_seconds : 0);
   };
   enqueue_task(action.task.tile_index,
                {run_part, action.shards.size(), create_result_reply(action.token, std::move(result))});
@@ -307,6 +353,11 @@ RangeSet SimulatedWorker::list_readable_rows() const {
 void SimulatedWorker::perform_action(const RequestAdmission& /*action*/) {
   if (is_busy) return schedule_reply(0, [](Participant& participant) { participant.handle_admission(std::nullopt); });
   Admission admission{.readable_rows = list_readable_rows()};
+  if (!cluster_.disks[machine_].empty())
+    admission.blocks = summarize_blocks(list_stored_stripes(RangeSet({0, cluster_.options.job.row_count})));
+  admission.blocks.set_capacity_bytes(cluster_.options.block_capacity_bytes);
+  admission.capacity.set_cache_bytes(uint64_t{6} << 30);
+  admission.capacity.set_shard_rows(get_shard_rows());
   admission.capacity.set_credit_bytes(cluster_.options.window_tile_count * ModelJob::kPartialBytes);
   schedule_reply(0, [admission](Participant& participant) { participant.handle_admission(admission); });
 }
@@ -324,6 +375,9 @@ void SimulatedWorker::perform_action(const LoadStoreSnapshot& action) {
       snapshot->job.set_row_count(cluster.options.job.row_count);
       snapshot->job.set_requested_worker_count(cluster.options.member_count != 0 ? cluster.options.member_count
                                                                                  : cluster.options.machine_count);
+      cluster.options.job.summarize_columns(snapshot->job);
+      snapshot->job.set_keeps_blocks(cluster.options.stored_block_cost < 1);
+      snapshot->job.set_moves_blocks(cluster.options.moves_blocks);
       snapshot->job.set_has_local_input(cluster.options.replica_count != 0);
     }
     return [snapshot](Participant& participant) { participant.handle_snapshot(snapshot); };

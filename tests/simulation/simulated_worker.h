@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/membership/speed_meter.h"
+#include "protocol/placement/block_summary.h"
 #include "simulation/partial_memory.h"
 #include "simulation/simulated_cluster.h"
 
@@ -68,6 +69,11 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void cancel_tasks();
   // Returns the cost of one tile over `shard`, which is 1 unless the shard is new.
   double count_shard(RowRange shard);
+  // Returns the cost of the shard's blocks in a column group, which is 1 unless they are stored.
+  double use_blocks(std::optional<uint32_t> column_group, RowRange shard);
+  [[nodiscard]] std::vector<StoredStripe> list_stored_stripes(const RangeSet& rows) const;
+  [[nodiscard]] ColumnGroupSet find_stored_groups() const;
+  [[nodiscard]] uint64_t get_shard_rows() const;
   Event create_result_reply(StepToken token, TaskResult result);
   void record_task_time(Seconds seconds, double task_slowdown);
   // Schedules the result of a merge or finalization of `partial_count` sums.

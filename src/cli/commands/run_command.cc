@@ -31,7 +31,7 @@ void compute_policy(const RunOptions& options) {
   if (!options.request_id.empty() && options.cluster.addresses.empty())
     throw_refused("--request-id requires --cluster");
   JobRequest request{.job = load_job_file(options.job_path), .request_id = options.request_id};
-  // For comparisons such as those of journal/teams.md. The policy is the same.
+  // For comparisons such as those of journal/grid.md. The policy is the same.
   if (const char* parameters = std::getenv("EXACTSPLIT_PARAMETERS")) {
     request.parameters = parse_strict_json(parameters, "EXACTSPLIT_PARAMETERS");
   }

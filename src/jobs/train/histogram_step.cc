@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "jobs/train/fingerprint_entries.h"
-#include "jobs/train/team_size.h"
 #include "model/job.h"
 
 namespace exactsplit {
@@ -13,6 +12,13 @@ size_t count_histograms(ByteView partial) {
   size_t histogram_count = 0;
   for (ByteReader reader(partial); !reader.is_at_end(); reader.read_string()) ++histogram_count;
   return histogram_count;
+}
+
+// Another member reads the treatment, the label, the anchor columns and the split columns, and routes the rows.
+double estimate_shard_setup_cost(const Tree& tree, size_t column_count, size_t tile_count) {
+  constexpr double kSetupColumnCount = 8;
+  const double setup_column_count = kSetupColumnCount + static_cast<double>(tree.size()) / 2;
+  return setup_column_count * static_cast<double>(tile_count) / static_cast<double>(column_count);
 }
 
 std::vector<HistogramTile> plan_step_tiles(const HistogramStepInput& input) {
@@ -41,9 +47,7 @@ HistogramStep::HistogramStep(HistogramStepInput input)
 
 StepLayout HistogramStep::create_layout() const {
   StepLayout layout{input_.phase, std::vector<TileLayout>(tiles_.size()), input_.progress.begin, input_.progress.end};
-  const bool is_pass = input_.phase.starts_with("level");
-  choose_team_size(create_team_input(input_.source, *input_.tree, input_.reuse, is_pass), input_.columns,
-                   input_.node_sets, layout);
+  layout.shard_setup_cost = estimate_shard_setup_cost(*input_.tree, input_.columns.size(), tiles_.size());
   std::ranges::transform(tiles_, layout.tiles.begin(), &HistogramTile::layout);
   return layout;
 }
@@ -54,13 +58,11 @@ Bytes HistogramStep::compute_partial(const TileTask& task, RowRange shard) {
 
 std::unique_ptr<PartialBuilder> HistogramStep::create_builder(const TileTask& task) {
   const ColumnSpan columns = get_columns(task);
-  // The tiles in between are already running on other threads.
-  const auto next_tile_index = static_cast<uint32_t>(task.tile_index + context_.task_runner->get_thread_count());
-  return counter_.create_builder(columns,
-                                 next_tile_index < tiles_.size() ? get_columns({next_tile_index}) : ColumnSpan(),
-                                 {input_.tree, list_counted_nodes(task), max_bin_count_,
-                                  columns.size() < input_.columns.size(), input_.reuse, layout_.team_size},
-                                 has_column_sums(task) ? input_.column_sums : nullptr);
+  return counter_.create_builder(
+      columns, task.next_tile_index ? get_columns({*task.next_tile_index}) : ColumnSpan(),
+      {input_.tree, list_counted_nodes(task), max_bin_count_, columns.size() < input_.columns.size(), input_.reuse,
+       context_.cluster.row_group_width},
+      has_column_sums(task) ? input_.column_sums : nullptr);
 }
 
 ColumnReads HistogramStep::list_reads(uint32_t tile_index, RowRange shard) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
+#include <ranges>
 
 #include "input/dataset.h"
 #include "model/job.h"
@@ -19,6 +21,8 @@ constexpr uint64_t kRowsPerPartialByte = 16;
 
 // Counting this many cells takes much longer than sending and acknowledging a tile.
 constexpr uint64_t kCellsPerMessage = uint64_t{1} << 21;
+// A holder's last tasks cannot be stolen, so they should be short.
+constexpr uint64_t kMaxCellsPerHolderTask = uint64_t{1} << 24;
 
 struct TileLimits {
   uint64_t group_column_count = 0;
@@ -61,15 +65,20 @@ TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
                                                    1 + column_count / (2 * cluster.worker_count)),
                                           4, 16);
   const uint64_t parallel_task_count = std::min<uint64_t>(cluster.thread_count * cluster.worker_count, 16);
-  return {.group_column_count = std::bit_floor(
-              std::clamp<uint64_t>(task_count / (kTilesPerThread * cluster.thread_count), 1, max_group_column_count)),
+  const uint64_t width = cluster.row_group_width;
+  const uint64_t group_column_count = width == 1
+                                          ? task_count / (kTilesPerThread * cluster.thread_count)
+                                          : std::min(column_count / (width * kTilesPerThread * cluster.thread_count),
+                                                     kMaxCellsPerHolderTask / (1 + worker_row_count * width));
+  return {.group_column_count = std::bit_floor(std::clamp<uint64_t>(group_column_count, 1, max_group_column_count)),
           .partial_bytes = partial_bytes,
           .batch_bytes = std::max(partial_bytes, std::min(max_batch_bytes, uint64_t{8} << 20)),
           .min_node_set_limit = kMinNodeSetLimit * std::min(task_count, parallel_task_count) / parallel_task_count};
 }
 
 uint64_t estimate_partial_bytes(const TilePlanInput& input, uint32_t bin_count, NodeSetSize size) {
-  const uint64_t mean_row_count = 1 + size.row_count / (size.node_count * input.cluster.worker_count);
+  const uint64_t mean_row_count =
+      1 + size.row_count / (size.node_count * input.cluster.worker_count) * input.cluster.row_group_width;
   return size.node_count * input.statistic->estimate_encoded_size(bin_count, mean_row_count);
 }
 
@@ -97,6 +106,26 @@ std::vector<NodeSetBatch> batch_node_sets(const TilePlanInput& input, ColumnSpan
   return batches;
 }
 
+// Consecutive columns with one owner.
+struct OwnerGroup {
+  Range columns;
+  std::optional<uint32_t> column_group;  // Of the first column.
+};
+
+std::vector<OwnerGroup> list_owner_groups(const TilePlanInput& input, ColumnSpan columns, uint64_t max_column_count) {
+  std::vector<OwnerGroup> groups;
+  for (uint64_t index = 0; index < columns.size(); ++index) {
+    const std::optional<uint32_t> column_group =
+        input.find_column_group ? std::optional(input.find_column_group(*columns[index])) : std::nullopt;
+    if (groups.empty() || groups.back().columns.size() == max_column_count ||
+        (input.cluster.row_group_width > 1 && groups.back().column_group != column_group)) {
+      groups.push_back({{index, index}, column_group});
+    }
+    ++groups.back().columns.end;
+  }
+  return groups;
+}
+
 // The tiles of a group go to one merger. Alternating between groups makes a credit window use many peers' links at
 // once.
 void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_count) {
@@ -106,14 +135,32 @@ void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_
   });
 }
 
+// Consecutive column groups have different holders. Alternating between them gives tiles that run at the same time
+// nearby indices, and keeps each holder's columns in order.
+void interleave_holders(std::vector<HistogramTile>& tiles, uint32_t width) {
+  std::map<std::optional<uint32_t>, std::pair<size_t, size_t>> next_keys;  // The round, and the index in the group.
+  std::multimap<std::pair<size_t, size_t>, HistogramTile> ordered_tiles;
+  for (const HistogramTile& tile : tiles) {
+    auto& key = next_keys.try_emplace(tile.layout.column_group, next_keys.size() / width, 0).first->second;
+    ordered_tiles.emplace(key, tile);
+    ++key.second;
+  }
+  std::ranges::copy(ordered_tiles | std::views::values, tiles.begin());
+}
+
 }  // namespace
 
 TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass) {
   const JobContext& context = source.get_context();
   // Freezing has read the files of a job that cites no manifest.
   const bool reads_files = is_first_pass && context.job->manifest && context.dataset->get_stored_bytes() > 0;
-  return {context.cluster, source.count_rows({0, context.dataset->get_row_count()}),
-          create_statistic(context.job->settings), context.dataset->is_remote() || reads_files};
+  return {.cluster = context.cluster,
+          .input_row_count = source.count_rows({0, context.dataset->get_row_count()}),
+          .statistic = create_statistic(context.job->settings),
+          .keeps_column_order = context.dataset->is_remote() || reads_files,
+          .find_column_group = [dataset = context.dataset](const ManifestColumn& column) {
+            return dataset->get_column_group(column.name);
+          }};
 }
 
 uint32_t find_max_bin_count(ColumnSpan columns) {
@@ -125,26 +172,30 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan col
   const TileLimits limits = choose_limits(input, columns);
   const std::vector<NodeSetBatch> batches = batch_node_sets(input, columns, node_sets, limits);
   std::vector<HistogramTile> tiles;
-  for (uint64_t group_begin = 0; group_begin < columns.size(); group_begin += limits.group_column_count) {
-    const uint64_t group_end = std::min(group_begin + limits.group_column_count, columns.size());
-    const auto group_index = static_cast<uint32_t>(group_begin / limits.group_column_count);
+  const std::vector<OwnerGroup> groups = list_owner_groups(input, columns, limits.group_column_count);
+  for (uint32_t group_index = 0; group_index < groups.size(); ++group_index) {
+    const auto [group_begin, group_end] = groups[group_index].columns;
     for (const NodeSetBatch& batch : batches) {
       for (uint64_t index = group_begin; index < group_end; ++index) {
         const uint64_t column_bytes = estimate_partial_bytes(input, columns[index]->get_bin_count(), batch.size);
         if (index == group_begin || tiles.back().layout.partial_bytes + column_bytes > limits.partial_bytes) {
-          tiles.push_back({{index, index}, batch.node_sets, {.group_index = group_index}});
+          tiles.push_back({{index, index},
+                           batch.node_sets,
+                           {.group_index = group_index, .column_group = groups[group_index].column_group}});
         }
         ++tiles.back().columns.end;
         tiles.back().layout.partial_bytes += column_bytes;
       }
     }
   }
+  if (input.cluster.row_group_width > 1) interleave_holders(tiles, input.cluster.row_group_width);
   // With few columns, all members would otherwise wait for one that merges and scores several tiles.
   if (!input.has_fixed_owners && tiles.size() <= input.cluster.worker_count) {
     for (uint32_t index = 0; index < tiles.size(); ++index) tiles[index].layout.group_index = index;
     return tiles;
   }
-  if (!input.keeps_column_order) interleave_groups(tiles, limits.group_column_count);
+  if (!input.keeps_column_order && input.cluster.row_group_width == 1)
+    interleave_groups(tiles, limits.group_column_count);
   return tiles;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -32,6 +33,7 @@ struct TilePlanInput {
   StatisticPointer statistic;
   bool keeps_column_order = false;  // Lets the reads of adjacent columns merge within little memory.
   bool has_fixed_owners = true;     // The owner of a column may retain its histograms for the next step.
+  std::function<uint32_t(const ManifestColumn&)> find_column_group;  // If empty, members count their own rows.
 };
 
 TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass);
@@ -39,8 +41,8 @@ TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass
 uint32_t find_max_bin_count(ColumnSpan columns);
 
 // Cuts `columns` x `node_sets` into tiles (journal/tile-shape.md). All columns share the same batches of node sets, and
-// with fixed owners a column's group_index does not depend on `node_sets`. A tile exceeds the size limit only if it has
-// one column and one node set.
+// with fixed owners a column's group_index does not depend on `node_sets`. A tile's columns are in one column group if
+// the job has row groups. It exceeds the size limit only if it has one column and one node set.
 std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
                                       std::span<const NodeSetSize> node_sets);
 

@@ -8,11 +8,11 @@
 #include "jobs/train/cutoff_builder.h"
 #include "jobs/train/fingerprint_builder.h"
 #include "jobs/train/policy_nodes.h"
-#include "jobs/train/team_size.h"
 #include "jobs/train/tree_builder.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/reader_rules.h"
+#include "step/placement_parameters.h"
 #include "store/concurrent_calls.h"
 
 namespace exactsplit {
@@ -27,7 +27,7 @@ constexpr double kTreeEndProgress = 0.99;
 Speculation parse_speculation(const nlohmann::json& parameters) {
   if (parameters.is_null()) return Speculation::kAutomatic;
   const JsonField field(parameters, "parameters");
-  field.check_keys({"speculation", "team_size"});
+  field.check_keys({"speculation", "row_group_width", "team_size"});
   const std::optional<JsonField> member = field.find_member("speculation");
   if (!member) return Speculation::kAutomatic;
   return member->get_boolean() ? Speculation::kAlways : Speculation::kNever;
@@ -146,7 +146,7 @@ class TrainProgram final : public StagedProgram {
 
 void validate_train_request(const nlohmann::json& parameters, const Job& /*job*/) {
   parse_speculation(parameters);
-  parse_team_size(parameters);
+  parse_row_group_width(parameters);
 }
 
 std::unique_ptr<JobProgram> create_train_program(const JobContext& context) {

@@ -32,6 +32,7 @@ struct ReceivedMessage {
 struct PreparedStep {
   StepLayout layout;  // Has no tile after the job's last step.
   std::function<void(uint64_t key, ByteView entry, Bytes& merged)> merge_entry;  // See Step::merge_entry.
+  ColumnGroupSet stored_groups;  // This member has most of their blocks of its row group's rows.
 };
 
 struct TileComputed {
@@ -112,6 +113,7 @@ struct PrepareStep {
 struct AnnounceTiles {
   std::vector<uint32_t> tile_indices;  // Ascending.
   std::vector<RowRange> shards;
+  RangeSet shared_tiles;  // The others omit the shards of other members.
 };
 
 // Compute the tile over `shards`, which may be those of other members. Reply: TileComputed.

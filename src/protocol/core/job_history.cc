@@ -30,11 +30,11 @@ void JobHistory::add_own_result(const PreparedStep& step, uint32_t tile_index, c
 
   const std::vector<TileLayout>& tiles = step.layout.tiles;
   if (unretained_tiles_.empty()) {
-    for (size_t index = 0; index < tiles.size(); ++index) unretained_tiles_[tiles[index].group_index].insert(index);
+    for (size_t index = 0; index < tiles.size(); ++index) unretained_tiles_[tiles[index].get_group_key()].insert(index);
   }
-  RangeSet& unretained = unretained_tiles_[tiles[tile_index].group_index];
+  RangeSet& unretained = unretained_tiles_[tiles[tile_index].get_group_key()];
   unretained = unretained.compute_difference(RangeSet({tile_index, tile_index + 1}));
-  if (unretained.empty()) retained_groups_[get_step_index()].insert(tiles[tile_index].group_index);
+  if (unretained.empty()) retained_groups_[get_step_index()].insert(tiles[tile_index].get_group_key());
 }
 
 void JobHistory::add_results(const PreparedStep& step, const wire::RangeSet& finished_tiles,

@@ -36,7 +36,7 @@ class JobHistory {
   DecisionLog decisions_;
   RangeSet finished_tiles_;
   ResultEntries entries_;
-  std::map<uint32_t, RangeSet> unretained_tiles_;  // By group index. Filled with the step's first retained tile.
+  std::map<uint64_t, RangeSet> unretained_tiles_;  // By group index. Filled with the step's first retained tile.
   std::map<uint32_t, RangeSet> retained_groups_;
   uint64_t root_epoch_ = 0;
 };

@@ -18,9 +18,10 @@ Topology build_topology(const wire::Plan& content) {
   RangeSet slow_members;
   size_t merger_count = 0;
   for (const wire::Member& member : content.slots()) {
-    if (member.is_slow()) slow_members.insert(is_occupied.size());
+    const bool skips_merging = member.is_slow() || member.skips_merging();
+    if (skips_merging) slow_members.insert(is_occupied.size());
     is_occupied.push_back(member.incarnation() != 0);
-    if (is_occupied.back() && !member.is_slow()) ++merger_count;
+    if (is_occupied.back() && !skips_merging) ++merger_count;
   }
   if (content.radix() < 2 || merger_count == 0 || content.slots_size() > Plan::kMaxSlotCount) {
     throw_internal("invalid plan: radix={}, slot_count={}, merger_count={}", content.radix(), content.slots_size(),
@@ -67,6 +68,14 @@ std::optional<Slot> Plan::find_slot(Incarnation incarnation) const {
 std::vector<RowRange> Plan::list_rows(Slot slot) const {
   std::vector<RowRange> rows;
   for (const wire::Range& range : get_member(slot).rows()) rows.push_back({range.begin(), range.end()});
+  return rows;
+}
+
+RangeSet Plan::list_row_group_rows(Slot slot) const {
+  RangeSet rows;
+  for (const Slot member : row_groups_.list_members(slot)) {
+    for (const RowRange range : list_rows(member)) rows.insert(range);
+  }
   return rows;
 }
 

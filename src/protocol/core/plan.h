@@ -36,6 +36,7 @@ class Plan {
   [[nodiscard]] const wire::Member& get_member(Slot slot) const { return content_.slots(static_cast<int>(slot)); }
   [[nodiscard]] WorkerIdentity get_identity(Slot slot) const { return decode_identity(get_member(slot)); }
   [[nodiscard]] std::vector<RowRange> list_rows(Slot slot) const;
+  [[nodiscard]] RangeSet list_row_group_rows(Slot slot) const;
   // Returns the member to which the plan assigns `row`, which is below the job's row count.
   [[nodiscard]] Slot find_row_member(uint64_t row) const;
   // Returns the holder and the second holder of the column group's blocks of `row`, or else the row's member.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <utility>
 
 #include "common/error.h"
 
@@ -65,6 +66,12 @@ std::optional<Slot> RowGroups::find_holder(Slot slot, uint32_t column_group) con
 
 std::optional<Slot> RowGroups::find_second_holder(Slot slot, uint32_t column_group) const {
   return width_ == 1 ? std::nullopt : decode_holder(slot, get_group(slot).second_holders(), column_group);
+}
+
+std::optional<Slot> RowGroups::find_counting_member(Slot slot, const TileLayout& tile) const {
+  if (!tile.column_group) return std::nullopt;
+  const std::optional<Slot> second = tile.is_second_copy ? find_second_holder(slot, *tile.column_group) : std::nullopt;
+  return second ? second : find_holder(slot, *tile.column_group);
 }
 
 std::vector<Slot> RowGroups::list_owner_candidates(uint32_t column_group) const {

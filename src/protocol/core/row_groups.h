@@ -35,7 +35,8 @@ class RowGroups {
   // These three are about the row group of `slot`.
   [[nodiscard]] std::optional<Slot> find_holder(Slot slot, uint32_t column_group) const;
   [[nodiscard]] std::optional<Slot> find_second_holder(Slot slot, uint32_t column_group) const;
-  [[nodiscard]] bool has_blocks(Slot slot) const { return width_ > 1 && get_group(slot).has_blocks(); }
+  // Returns nothing if each member counts the tile over its own rows.
+  [[nodiscard]] std::optional<Slot> find_counting_member(Slot slot, const TileLayout& tile) const;
 
   // Returns the member that merges and scores the tile. That is a holder of its column group if possible, and one in
   // the grid column of most other holders, whose sums then take one hop.

@@ -16,13 +16,17 @@ struct TileLayout {
   uint32_t group_index = 0;
   // Estimated size of one worker's encoded partial sum. Flow control charges this many bytes of credit for the tile.
   uint64_t partial_bytes = 0;
-  // False if a task costs much more without what the shard's member has kept from earlier steps.
+  // False if a task costs much more without what its member has kept, or is meant to leave blocks with that member.
   bool is_stealable = true;
   // If set, the column group's holder in each row group counts the tile over all of that group's rows (see RowGroups).
-  // Otherwise each member counts its own rows. Tiles with one group_index have one column_group, also in the next step
-  // if their owner retains state for it.
+  // Otherwise each member counts its own rows.
   std::optional<uint32_t> column_group;
   bool is_second_copy = false;  // The column group's second holder counts the tile instead, if there is one.
+
+  // Equal for tiles with the same owner. The owner's retained state is tracked by this key.
+  [[nodiscard]] uint64_t get_group_key() const {
+    return (column_group ? uint64_t{*column_group} + 1 : 0) << 32 | group_index;
+  }
 };
 
 // The tiles of one step, in their global order. Every worker must derive the same layout.
@@ -32,12 +36,8 @@ struct StepLayout {
   // Estimated fractions of the job that are complete before and after this step.
   double progress_begin = 0;
   double progress_end = 0;
-  // Up to this many members share their rows, so that each stealable tile has one table for all of them.
-  uint32_t team_size = 1;
   // The time to prepare another member's shard, in units of counting one tile of that shard.
   double shard_setup_cost = 4;
-  // The estimated time for which a member prepares its teammates' shards.
-  double team_setup_seconds = 0;
 };
 
 struct TileTask {
@@ -46,6 +46,8 @@ struct TileTask {
   // All workers get the same value, but it may differ when the tile is repeated in a later epoch. The step's
   // decision must not differ.
   bool owner_has_state = false;
+  // The tile that this thread will probably count next over the same shards, if any.
+  std::optional<uint32_t> next_tile_index;
 };
 
 // Small results by key, such as the winning split by node id. The union over all tiles is the step's decision.

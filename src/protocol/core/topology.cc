@@ -57,13 +57,6 @@ std::vector<Slot> Topology::list_grid_row(Slot slot) const {
   return list_contributors(1, slot - slot % block_sizes_[1], slot);
 }
 
-Slot Topology::find_first_team_slot(Slot slot, uint32_t team_size) const {
-  if (block_sizes_.size() == 1) return slot;
-  const Slot row_begin = slot - slot % block_sizes_[1];
-  const auto row_length = std::min(block_sizes_[1], static_cast<uint32_t>(is_occupied_.size()) - row_begin);
-  return row_begin + (slot - row_begin) % ((row_length + team_size - 1) / team_size);
-}
-
 Slot Topology::find_owner(uint32_t group_index) const {
   Slot slot = group_index % is_occupied_.size();
   for (uint64_t attempt = 1; !can_merge(slot); ++attempt) {

@@ -33,13 +33,8 @@ class Topology {
   [[nodiscard]] const std::vector<Slot>& get_members() const { return members_; }
   [[nodiscard]] const RangeSet& get_member_set() const { return member_set_; }
 
-  [[nodiscard]] uint32_t get_row_length() const { return block_sizes_.size() == 1 ? 1 : block_sizes_[1]; }
   // Returns the members whose slots differ from `slot` only in the first dimension, including `slot`.
   [[nodiscard]] std::vector<Slot> list_grid_row(Slot slot) const;
-
-  // Each grid row is dealt out to teams of at most `team_size` slots, so that workers with adjacent addresses, which
-  // often restart together, are in different teams. Returns the first slot of the team of `slot`.
-  [[nodiscard]] Slot find_first_team_slot(Slot slot, uint32_t team_size) const;
 
   // Returns the owner of a tile group. It changes only if that member leaves or is slow, or a vacant slot is filled.
   [[nodiscard]] Slot find_owner(uint32_t group_index) const;

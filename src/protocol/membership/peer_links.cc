@@ -50,8 +50,8 @@ PeerLinks::PeerLinks(PlanPointer plan, Slot slot, Timeouts timeouts, Seconds now
   }
 }
 
-const TreeLinks& PeerLinks::get_reduction_links(uint32_t group_index) const {
-  return reduction_links_[plan_->get_topology().find_owner(group_index)];
+const TreeLinks& PeerLinks::get_reduction_links(const TileLayout& tile) const {
+  return reduction_links_[plan_->get_row_groups().find_owner(tile)];
 }
 
 const TreeLinks& PeerLinks::get_decision_links() const { return plan_->get_topology().get_decision_links(slot_); }

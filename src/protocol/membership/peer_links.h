@@ -21,7 +21,7 @@ class PeerLinks {
 
   [[nodiscard]] const Plan& get_plan() const { return *plan_; }
   [[nodiscard]] Slot get_slot() const { return slot_; }
-  [[nodiscard]] const TreeLinks& get_reduction_links(uint32_t group_index) const;
+  [[nodiscard]] const TreeLinks& get_reduction_links(const TileLayout& tile) const;
   [[nodiscard]] const TreeLinks& get_decision_links() const;
   [[nodiscard]] size_t get_peer_count() const { return links_.size(); }
   [[nodiscard]] std::vector<Slot> list_peers() const;

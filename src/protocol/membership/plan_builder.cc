@@ -8,7 +8,9 @@
 
 #include "protocol/membership/churn_record.h"
 #include "protocol/membership/member_assessment.h"
-#include "protocol/membership/team_rows.h"
+#include "protocol/placement/holder_selection.h"
+#include "protocol/placement/row_group_rows.h"
+#include "protocol/placement/stripe_alignment.h"
 
 namespace exactsplit {
 namespace {
@@ -20,31 +22,31 @@ constexpr uint32_t kMaxBackoffExponent = 16;
 constexpr uint32_t kStallBackoffExponent = 10;
 constexpr size_t kMaxListedReasonCount = 8;
 constexpr int kMinKeptEvictionCount = 64;
+// A bound between two members' rows moves to a stripe if that changes their rows by at most this part.
+constexpr double kMaxShiftFraction = 0.05;
+// A plan lists each shard, so that it begins at a stripe, unless there are more.
+constexpr uint64_t kMaxListedShardCount = 32'768;
 
-using Grid = std::vector<const PlanCandidate*>;  // By slot. Null is a vacancy.
+using Candidates = std::vector<const PlanCandidate*>;
 
-// Survivors keep their slots and new members fill vacancies, unless the grid would overflow or be half empty.
-Grid arrange_grid(const Plan* previous, Grid members) {
-  std::ranges::sort(members, {}, [](const PlanCandidate* member) -> auto& { return member->identity.api_address; });
-  Grid grid(previous != nullptr ? previous->get_content().slots_size() : 0);
-  if (previous == nullptr || members.size() > grid.size() || 2 * members.size() <= grid.size()) return members;
-  Grid new_members;
-  for (const PlanCandidate* member : members) {
-    if (const auto slot = previous->find_slot(member->identity.incarnation)) {
-      grid[*slot] = member;
-    } else {
-      new_members.push_back(member);
-    }
-  }
-  std::vector<Slot> vacancies;
-  for (Slot slot = 0; slot < grid.size(); ++slot) {
-    if (grid[slot] == nullptr) vacancies.push_back(slot);
-  }
-  // A successor in the same slot leaves the rows of every team unchanged.
-  std::ranges::stable_partition(vacancies,
-                                [previous](Slot slot) { return previous->get_member(slot).incarnation() != 0; });
-  for (size_t index = 0; index < new_members.size(); ++index) grid[vacancies[index]] = new_members[index];
-  return grid;
+void clear_placement(wire::Plan& plan) {
+  plan.clear_slots();
+  plan.clear_row_group_width();
+  plan.clear_grid_row_length();
+  plan.clear_row_groups();
+  plan.clear_shard_rows();
+}
+
+// The rows of the worker's latest job are exact, but they do not outlast a restart or a job on fewer workers.
+RangeSet find_cached_rows(const wire::PollReply& reply) {
+  RangeSet latest_rows = decode_range_set(reply.cached_rows());
+  RangeSet block_rows = decode_range_set(reply.blocks().rows());
+  return 2 * latest_rows.compute_intersection(block_rows).size() >= block_rows.size() ? latest_rows : block_rows;
+}
+
+uint64_t get_shard_rows(const PlanCandidate& candidate) {
+  const uint64_t shard_rows = candidate.reply.capacity().shard_rows();
+  return shard_rows != 0 ? shard_rows : UINT64_MAX;
 }
 
 wire::Plan create_first_plan(const PlanRequest& request) {
@@ -77,7 +79,7 @@ wire::Plan create_suspended_plan(const Plan& previous, const WorkerIdentity& pro
   plan.set_is_suspended(true);
   plan.clear_failed_link_ends();
   plan.clear_churn();
-  plan.clear_slots();
+  clear_placement(plan);
   wire::Member& member = *plan.add_slots() = encode_identity(proposer);
   member.set_weight(1);
   *member.add_rows() = encode_range(all_rows);
@@ -103,32 +105,32 @@ void remove_old_evictions(wire::Plan& plan) {
 // Builds a plan for one choice of members.
 class PlanBuilder {
  public:
-  PlanBuilder(const PlanRequest& request, const MemberAssessment& assessment, Grid members)
+  PlanBuilder(const PlanRequest& request, const MemberAssessment& assessment, Candidates members)
       : request_(request),
         assessment_(assessment),
         previous_(request.previous.get()),
-        grid_(arrange_grid(previous_, std::move(members))),
-        has_fast_member_(std::ranges::any_of(grid_, [&assessment](const PlanCandidate* member) {
+        grid_(arrange_grid(request, std::move(members))),
+        has_fast_member_(std::ranges::any_of(grid_.slots, [&assessment](const PlanCandidate* member) {
           return member != nullptr && !assessment.slow_members.contains(member->identity.incarnation);
         })) {}
 
   PlanProposal build_proposal() {
-    for (const PlanCandidate* member : grid_) {
+    for (const PlanCandidate* member : grid_.slots) {
       if (member != nullptr && !is_slow(*member))
         fast_readable_rows_.insert(decode_range_set(member->reply.readable_rows()));
     }
     std::vector<RowHolder> holders;
-    for (Slot slot = 0; slot < grid_.size(); ++slot) {
-      if (grid_[slot] != nullptr) holders.push_back(create_holder(slot));
+    for (Slot slot = 0; slot < grid_.slots.size(); ++slot) {
+      if (grid_.slots[slot] != nullptr) holders.push_back(create_holder(slot));
     }
     RangeSet unreachable_rows =
-        previous_ == nullptr ? assign_first_rows(request_.job.row_count(), holders) : reassign_rows(holders);
+        grid_.width > 1 && !is_quarantined() ? assign_grid_rows(holders) : assign_member_rows(holders);
     if (!unreachable_rows.empty()) return {.unreachable_rows = std::move(unreachable_rows)};
 
     plan_ = previous_ != nullptr ? previous_->get_content() : create_first_plan(request_);
     plan_.set_epoch(plan_.epoch() + 1);
     plan_.mutable_failed_link_ends()->Assign(assessment_.failed_link_ends.begin(), assessment_.failed_link_ends.end());
-    write_slots(holders);
+    write_placement(holders);
     write_memory_limits();
     plan_.clear_is_suspended();
     plan_.clear_is_requeued();
@@ -157,16 +159,17 @@ class PlanBuilder {
 
   // Returns whether the grid has kept its shape, and a new member has taken `slot` from one that has left.
   [[nodiscard]] bool has_predecessor(Slot slot) const {
-    if (previous_ == nullptr || previous_->is_suspended() || std::ssize(grid_) != previous_->get_content().slots_size())
+    if (previous_ == nullptr || previous_->is_suspended() ||
+        std::ssize(grid_.slots) != previous_->get_content().slots_size())
       return false;
     return previous_->get_member(slot).incarnation() != 0;
   }
 
   RowHolder create_holder(Slot own_slot) {
-    const PlanCandidate& member = *grid_[own_slot];
+    const PlanCandidate& member = *grid_.slots[own_slot];
     RowHolder holder{.weight = std::max<double>(1, member.reply.capacity().thread_count()),
                      .readable_rows = decode_range_set(member.reply.readable_rows()),
-                     .cached_rows = decode_range_set(member.reply.cached_rows())};
+                     .cached_rows = find_cached_rows(member.reply)};
     // Even a few rows would cost a slow member a table for each tile.
     if (is_slow(member)) {
       holder.weight = std::numeric_limits<float>::epsilon();
@@ -188,40 +191,89 @@ class PlanBuilder {
     return holder;
   }
 
-  RangeSet reassign_rows(std::vector<RowHolder>& holders) const {
-    // Rows that may have crashed their reader go to one survivor, so that they cannot crash all of them.
-    const bool is_quarantined = request_.has_crashed_reader;
-    if (!is_quarantined && try_keep_shards(holders)) return {};
-    return assign_rows(request_.job.row_count(), holders,
-                       {.may_move_rows = !is_quarantined && (joined_count_ > 0 || has_new_weights_),
-                        .may_spread_rows = !is_quarantined});
+  // Rows that may have crashed their reader go to one survivor, so that they cannot crash all of them.
+  [[nodiscard]] bool is_quarantined() const { return previous_ != nullptr && request_.has_crashed_reader; }
+
+  [[nodiscard]] std::span<const uint64_t> get_stripe_bounds() const {
+    return request_.stripe_bounds ? std::span(*request_.stripe_bounds) : std::span<const uint64_t>();
   }
 
-  // Applies to a plan of teams in which members only leave and join.
-  bool try_keep_shards(std::vector<RowHolder>& holders) const {
-    if (request_.team_size == 1 || has_new_weights_ || std::ssize(grid_) != previous_->get_content().slots_size()) {
-      return false;
+  RangeSet assign_member_rows(std::vector<RowHolder>& holders) const {
+    const uint64_t row_count = request_.job.row_count();
+    const std::vector<RowHolder> previous_holders = holders;
+    RangeSet unreachable_rows =
+        previous_ == nullptr
+            ? assign_first_rows(row_count, holders)
+            : assign_rows(row_count, holders,
+                          {.may_move_rows = !is_quarantined() && (joined_count_ > 0 || has_new_weights_),
+                           .may_spread_rows = !is_quarantined()});
+    if (!unreachable_rows.empty() || is_quarantined() ||
+        std::ranges::equal(holders, previous_holders, {}, &RowHolder::rows, &RowHolder::rows)) {
+      return unreachable_rows;
     }
-    bool has_change = false;
-    std::map<Slot, RowHolder*> holders_by_slot;
+    const double share = static_cast<double>(row_count) / static_cast<double>(holders.size());
+    snap_to_stripes(holders, get_stripe_bounds(), static_cast<uint64_t>(kMaxShiftFraction * share));
+    cut_shards(holders);
+    return {};
+  }
+
+  RangeSet assign_grid_rows(std::vector<RowHolder>& holders) const {
+    RowHoldersBySlot holders_by_slot;
+    bool has_change =
+        !grid_.keeps_slots || has_new_weights_ || joined_count_ > 0 || holders.size() != previous_->get_member_count();
     auto holder = holders.begin();
-    for (Slot slot = 0; slot < grid_.size(); ++slot) {
-      const Incarnation previous_member = previous_->get_member(slot).incarnation();
-      has_change |= previous_member != (grid_[slot] == nullptr ? 0 : grid_[slot]->identity.incarnation);
-      if (grid_[slot] == nullptr) continue;
-      RowHolder& member = *holder++;
-      if (is_slow(*grid_[slot]) && member.rows.empty()) continue;
-      if (member.readable_rows.size() < request_.job.row_count()) return false;
-      holders_by_slot[slot] = &member;
+    for (Slot slot = 0; slot < grid_.slots.size(); ++slot) {
+      if (grid_.slots[slot] == nullptr) continue;
+      holders_by_slot[slot] = &*holder;
+      for (const RowRange range : holder->rows) {
+        has_change |= !RangeSet(range).compute_difference(holder->readable_rows).empty();
+      }
+      ++holder;
     }
-    return has_change && assign_whole_shards(*previous_, request_.team_size, request_.shard_rows, holders_by_slot);
+    if (!has_change || (grid_.keeps_slots && assign_whole_shards(*previous_, holders_by_slot))) return {};
+    RangeSet unreachable_rows =
+        assign_row_groups(request_.job.row_count(), grid_, get_stripe_bounds(), holders_by_slot);
+    cut_shards(holders);
+    return unreachable_rows;
+  }
+
+  // Returns the shard size of a plan with row groups.
+  [[nodiscard]] uint64_t find_common_shard_rows() const {
+    uint64_t shard_rows = grid_.keeps_slots ? previous_->get_content().shard_rows() : UINT64_MAX;
+    for (const PlanCandidate* member : grid_.slots) {
+      if (member != nullptr) shard_rows = std::min(shard_rows, get_shard_rows(*member));
+    }
+    return shard_rows;
+  }
+
+  void cut_shards(std::vector<RowHolder>& holders) const {
+    const uint64_t common_rows = grid_.width > 1 ? find_common_shard_rows() : UINT64_MAX;
+    auto holder = holders.begin();
+    for (const PlanCandidate* member : grid_.slots) {
+      if (member == nullptr) continue;
+      const uint64_t shard_rows = std::min(common_rows, get_shard_rows(*member));
+      if (request_.job.row_count() / shard_rows <= kMaxListedShardCount)
+        cut_at_stripes(*holder, get_stripe_bounds(), shard_rows);
+      ++holder;
+    }
+  }
+
+  void write_placement(const std::vector<RowHolder>& holders) {
+    clear_placement(plan_);
+    write_slots(holders);
+    if (grid_.width == 1) return select_merging_members(request_, grid_, plan_);
+    if (previous_ == nullptr) plan_.set_initial_row_group_width(grid_.width);
+    plan_.set_row_group_width(grid_.width);
+    plan_.set_grid_row_length(grid_.row_length);
+    plan_.set_shard_rows(find_common_shard_rows());
+    write_row_groups(request_, grid_, plan_);
   }
 
   void write_slots(const std::vector<RowHolder>& holders) {
-    plan_.clear_slots();
-    const bool has_warm_member = previous_ == nullptr && std::ranges::any_of(holders, has_cached_rows);
+    const bool has_warm_member =
+        previous_ == nullptr && grid_.width == 1 && std::ranges::any_of(holders, has_cached_rows);
     auto holder = holders.begin();
-    for (const PlanCandidate* candidate : grid_) {
+    for (const PlanCandidate* candidate : grid_.slots) {
       wire::Member& member = *plan_.add_slots();
       if (candidate == nullptr) continue;
       member = encode_identity(candidate->identity);
@@ -245,7 +297,7 @@ class PlanBuilder {
     plan_.set_max_cache_bytes(request_.max_cache_bytes);
     plan_.set_max_pool_size(request_.max_pool_size);
     uint64_t window_bytes = plan_.initial_capacity().credit_bytes();
-    for (const PlanCandidate* member : grid_) {
+    for (const PlanCandidate* member : grid_.slots) {
       if (member != nullptr) window_bytes = std::min(window_bytes, member->reply.capacity().credit_bytes());
     }
     plan_.set_window_bytes(window_bytes < plan_.initial_capacity().credit_bytes() ? window_bytes : 0);
@@ -339,8 +391,8 @@ bool defers_joins(const Plan& plan) {
 
 PlanProposal build_plan_of_candidates(const PlanRequest& request) {
   const MemberAssessment assessment = assess_members(request);
-  Grid all_candidates;
-  Grid healthy_candidates;
+  Candidates all_candidates;
+  Candidates healthy_candidates;
   for (const PlanCandidate& candidate : request.candidates) {
     const Incarnation incarnation = candidate.identity.incarnation;
     all_candidates.push_back(&candidate);

@@ -23,8 +23,6 @@ class ReplanCostModel {
   // Returns the time for which a member must be slow until that has cost as much as an epoch.
   [[nodiscard]] Seconds get_min_lag_duration(const Timeouts& timeouts, size_t member_count) const;
 
-  [[nodiscard]] uint32_t get_team_size() const { return team_size_; }
-
   // A change of the members that has been possible for `waiting_time`.
   struct Change {
     double saved_fraction = 0;  // Of the job's time.
@@ -37,8 +35,6 @@ class ReplanCostModel {
   [[nodiscard]] bool is_worthwhile(Change change, const Timeouts& timeouts, size_t member_count) const;
 
  private:
-  uint32_t team_size_ = 1;
-  Seconds team_setup_seconds_ = 0;
   double progress_begin_ = 0;
   double progress_end_ = 0;
   double initial_step_fraction_ = 0;

@@ -24,6 +24,8 @@ class SpeedMeter {
   // Three samples take about as long as an epoch costs. A single pause lowers at most two of them.
   static constexpr size_t kSampleCount = 3;
   static constexpr Seconds kMinSampleSeconds = 0.3;
+  static constexpr Seconds kAverageDecayTime = 60;
+  static constexpr Seconds kMinAverageSeconds = 2;
 
   struct Sample {
     double speed = 0;
@@ -31,6 +33,9 @@ class SpeedMeter {
   };
 
   std::array<Sample, kSampleCount> samples_;  // The latest is last.
+  // Exponentially decaying sums over the samples.
+  Seconds sampled_seconds_ = 0;
+  double sampled_work_ = 0;
   Seconds busy_seconds_ = 0;
   Seconds task_cpu_seconds_ = 0;
   Seconds process_cpu_seconds_ = 0;

@@ -14,23 +14,11 @@ constexpr size_t kMaxStolenShardCount = 4096;
 
 }  // namespace
 
-StealHandler::StealHandler(const StepSchedule& schedule, TileTasks& tasks) : schedule_(schedule), tasks_(tasks) {
-  const std::vector<Slot>& members = schedule.team.get_members();
-  const size_t rank = std::ranges::find(members, schedule.links.get_slot()) - members.begin();
-  first_shard_index_ = rank * tasks.get_shards().size() / members.size();
-}
-
-Seconds StealHandler::estimate_duration(size_t end_position) const {
-  uint64_t row_count = 0;
-  for (const CountingTask& task : tasks_.get_queue()) {
-    if (task.position >= end_position) break;
-    if (tasks_.is_stealable(task)) row_count += task.rows.size();
-  }
-  return static_cast<double>(row_count) * tasks_.estimate_row_duration();
-}
+StealHandler::StealHandler(const StepSchedule& schedule, TileTasks& tasks) : schedule_(schedule), tasks_(tasks) {}
 
 Seconds StealHandler::estimate_backlog() const {
-  const Seconds backlog = tasks_.is_window_full() && !tasks_.has_running_task() ? 0 : estimate_duration(SIZE_MAX);
+  const Seconds backlog =
+      tasks_.is_window_full() && !tasks_.has_running_task() ? 0 : tasks_.estimate_duration(SIZE_MAX);
   return backlog < schedule_.links.get_timeouts().get_min_stealable_backlog() ? 0 : backlog;
 }
 
@@ -38,7 +26,7 @@ bool StealHandler::may_read_shard(Slot thief, RowRange shard) const {
   const wire::Plan& plan = schedule_.links.get_plan().get_content();
   if (plan.has_crashed_reader()) return false;
   if (!plan.job().reads_files()) return true;
-  if (schedule_.team.get_members().size() > 1) return schedule_.team.contains(thief);
+  if (schedule_.grid_row.get_row_group().size() > 1) return schedule_.grid_row.is_in_row_group(thief);
   const auto entry = thieves_by_shard_.find(shard);
   return entry == thieves_by_shard_.end() || entry->second == thief;
 }
@@ -46,7 +34,7 @@ bool StealHandler::may_read_shard(Slot thief, RowRange shard) const {
 // A task with all of its shards costs no further table, so a thief prepares as many as the backlog pays for. If this
 // member refuses further thieves, they steal from the earlier ones.
 RangeSet StealHandler::select_rows(Slot thief, const wire::StealRequest& request) {
-  const Seconds lag = estimate_duration(request.end_position());
+  const Seconds lag = tasks_.estimate_duration(request.end_position());
   if (lag < request.min_lag_seconds()) return {};
   const RangeSet prepared_rows = decode_range_set(request.prepared_rows());
   const RangeSet readable_rows = decode_range_set(request.readable_rows());
@@ -59,7 +47,7 @@ RangeSet StealHandler::select_rows(Slot thief, const wire::StealRequest& request
   Seconds setup_time = 0;
   for (size_t offset = 0; offset < shards.size() && prepared_shard_count + new_shard_count < kMaxStolenShardCount;
        ++offset) {
-    const RowRange shard = shards[(first_shard_index_ + granted_shard_count_ + offset) % shards.size()];
+    const RowRange shard = shards[(granted_shard_count_ + offset) % shards.size()];
     if (shard.size() > request.max_shard_rows() || !may_read_shard(thief, shard)) continue;
     const Seconds shard_time = request.setup_seconds_per_row() * static_cast<double>(shard.size());
     if (RangeSet(shard).compute_difference(prepared_rows).empty()) {
@@ -73,34 +61,54 @@ RangeSet StealHandler::select_rows(Slot thief, const wire::StealRequest& request
   }
   if (new_rows.empty() || lag == 0) return rows;
   // One more among n members shortens a delay by about 1/n^2 of it. Half of the setup overlaps with this member's work.
-  const double member_count = 1 + static_cast<double>(granted_shard_count_ * schedule_.team.get_members().size()) /
-                                      static_cast<double>(shards.size());
+  const double member_count =
+      1 + static_cast<double>(granted_shard_count_ * schedule_.grid_row.get_row_group().size()) /
+              static_cast<double>(shards.size());
   if ((lag + request.idle_seconds()) / (member_count * member_count) < setup_time / 2) return rows;
   granted_shard_count_ += new_shard_count;
   rows.insert(new_rows);
   return rows;
 }
 
-// The thief gets at most half of the tasks by which it leads, and only whole ones while it has others.
-std::vector<CountingTask> StealHandler::select_tasks(const wire::StealRequest& request, const RangeSet& rows) const {
+// The thief gets at most half of the tasks by which it leads, and only whole ones while it has others. It gets a task
+// whose blocks only this member has if it is idle, and still finishes first.
+std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::StealRequest& request,
+                                                     const RangeSet& rows) const {
+  const bool is_in_row_group = schedule_.grid_row.is_in_row_group(thief);
+  const bool reads_rows = !is_in_row_group || schedule_.links.get_plan().get_member(thief).reads_all_rows();
+  const ColumnGroupSet stored_groups =
+      is_in_row_group ? decode_column_groups(request.stored_column_groups()) : ColumnGroupSet();
+  const bool is_idle = request.min_lag_seconds() == 0;
+  const Seconds row_duration = tasks_.estimate_row_duration();
+  const Seconds thief_row_duration = request.seconds_per_row() != 0 ? request.seconds_per_row() : row_duration;
+  Seconds lead = is_idle ? tasks_.estimate_duration(SIZE_MAX) : 0;
   std::vector<CountingTask> selected;
+  std::vector<CountingTask> expensive_tasks;
   for (const CountingTask& task : tasks_.get_queue()) {
     if (rows.empty() || task.position >= request.end_position() || selected.size() / 2 >= request.max_task_count()) {
       break;
     }
     CountingTask part{task.position, task.rows.compute_intersection(rows)};
-    const bool is_acceptable = request.min_lag_seconds() == 0 ? !part.rows.empty() : part.rows == task.rows;
-    if (tasks_.is_stealable(task) && is_acceptable) selected.push_back(std::move(part));
+    const bool is_acceptable = is_idle ? !part.rows.empty() : part.rows == task.rows;
+    if (!tasks_.is_stealable(task) || !is_acceptable || !(task.is_shared || reads_rows)) continue;
+    const double cost = tasks_.estimate_own_cost(part);
+    const double thief_cost = tasks_.estimate_cost(part, stored_groups);
+    if (thief_cost <= cost) {
+      selected.push_back(std::move(part));
+    } else if ((lead -= cost * row_duration + thief_cost * thief_row_duration) > 0 &&
+               expensive_tasks.size() < request.max_task_count()) {
+      expensive_tasks.push_back(std::move(part));
+    }
   }
   selected.resize((selected.size() + 1) / 2);
-  return selected;
+  return selected.empty() ? expensive_tasks : selected;
 }
 
 void StealHandler::handle_request(Slot thief, const wire::StealRequest& request) {
   if (!is_new_request(last_request_ids_[thief], request.request_id())) return;
   last_request_ids_[thief] = request.request_id();
   const RangeSet rows = select_rows(thief, request);
-  const std::vector<CountingTask> tasks = select_tasks(request, rows);
+  const std::vector<CountingTask> tasks = select_tasks(thief, request, rows);
   tasks_.remove_tasks(tasks);
   wire::Message message;
   wire::StealReply& reply = *message.mutable_steal_reply();

@@ -21,20 +21,18 @@ class StealHandler {
   void handle_request(Slot thief, const wire::StealRequest& request);
 
  private:
-  // Returns the estimated time of the stealable tasks before `end_position`.
-  [[nodiscard]] Seconds estimate_duration(size_t end_position) const;
   // Returns the rows of the shards that the thief should count.
   RangeSet select_rows(Slot thief, const wire::StealRequest& request);
   // Limits the number of members that `shard` can crash.
   [[nodiscard]] bool may_read_shard(Slot thief, RowRange shard) const;
-  [[nodiscard]] std::vector<CountingTask> select_tasks(const wire::StealRequest& request, const RangeSet& rows) const;
+  [[nodiscard]] std::vector<CountingTask> select_tasks(Slot thief, const wire::StealRequest& request,
+                                                       const RangeSet& rows) const;
 
   const StepSchedule& schedule_;
   TileTasks& tasks_;
   std::map<Slot, uint32_t> last_request_ids_;
   std::map<RowRange, Slot> thieves_by_shard_;  // Only if the job reads files.
-  size_t first_shard_index_ = 0;               // Teammates begin with different shards.
-  size_t granted_shard_count_ = 0;             // That thieves outside the team had to prepare.
+  size_t granted_shard_count_ = 0;             // That thieves outside the row group had to prepare.
 };
 
 }  // namespace exactsplit

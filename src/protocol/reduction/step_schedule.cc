@@ -16,7 +16,7 @@ StepSchedule::StepSchedule(StepToken step_token, const StepLayout& layout, const
       links(peer_links),
       actions(action_queue),
       resources(member_resources),
-      team(links.get_plan(), links.get_slot(), layout.team_size),
+      grid_row(links.get_plan(), links.get_slot(), layout),
       shard_setup_cost(layout.shard_setup_cost) {
   const RangeSet finished_tiles = decode_range_set(start.finished_tiles());
   const auto retained = start.retained_groups().find(token.step_index - 1);
@@ -25,7 +25,7 @@ StepSchedule::StepSchedule(StepToken step_token, const StepLayout& layout, const
   for (uint32_t tile_index = 0; tile_index < layout.tiles.size(); ++tile_index) {
     if (finished_tiles.contains(tile_index)) continue;
     const TileLayout& tile = layout.tiles[tile_index];
-    tiles.push_back({{tile_index, retained_groups.contains(tile.group_index)}, tile});
+    tiles.push_back({{tile_index, retained_groups.contains(tile.get_group_key())}, tile});
   }
 }
 
@@ -37,12 +37,12 @@ std::optional<size_t> StepSchedule::find_position(uint32_t tile_index) const {
 }
 
 const TreeLinks& StepSchedule::get_links(size_t position) const {
-  return links.get_reduction_links(tiles.at(position).layout.group_index);
+  return links.get_reduction_links(tiles.at(position).layout);
 }
 
 Slot StepSchedule::find_first_merger(size_t position) const {
   const TreeLinks& tree = get_links(position);
-  return tree.children.empty() && tree.parent && team.is_in_grid_row(*tree.parent) ? *tree.parent : links.get_slot();
+  return tree.children.empty() && tree.parent && grid_row.contains(*tree.parent) ? *tree.parent : links.get_slot();
 }
 
 void StepSchedule::send_message(Slot peer, wire::Message message, Bytes payload) const {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/membership/peer_links.h"
-#include "protocol/reduction/team.h"
+#include "protocol/reduction/grid_row.h"
 
 namespace exactsplit {
 
@@ -14,6 +14,7 @@ struct MemberResources {
   RangeSet readable_rows;
   uint64_t max_shard_rows = 0;
   uint32_t thread_count = 1;
+  ColumnGroupSet stored_groups;  // As in the current PreparedStep.
 };
 
 // An unfinished tile. Its position among a step's unfinished tiles is the same on all members of an epoch.
@@ -55,7 +56,7 @@ struct StepSchedule {
   ActionQueue& actions;
   const MemberResources& resources;
   std::vector<ScheduledTile> tiles;  // By position.
-  Team team;
+  GridRow grid_row;
   double shard_setup_cost = 0;
 };
 

@@ -192,13 +192,14 @@ void StepSequencer::start_reduction() {
   const Topology& topology = links_.get_plan().get_topology();
   required_tiles_ = {};
   for (size_t tile_index = 0; tile_index < step_->layout.tiles.size(); ++tile_index) {
-    const Slot owner = topology.find_owner(step_->layout.tiles[tile_index].group_index);
+    const Slot owner = links_.get_plan().get_row_groups().find_owner(step_->layout.tiles[tile_index]);
     if (topology.is_in_decision_subtree(owner, links_.get_slot())) required_tiles_.insert(tile_index);
   }
   if (links_.get_decision_links().parent) {
     // The root holds the results of the tiles that earlier epochs finished.
     required_tiles_ = required_tiles_.compute_difference(decode_range_set(start_.finished_tiles()));
   }
+  context_.resources.stored_groups = step_->stored_groups;
   reducer_.emplace(get_token(), step_->layout, start_, context_);
   for (ReceivedMessage& received : std::exchange(early_messages_, {})) handle_tile_message(std::move(received));
 }
@@ -221,12 +222,10 @@ wire::Report StepSequencer::merge_child_reports() {
   statistics.set_peer_count(links_.get_peer_count());
 
   std::map<uint32_t, RangeSet> retained_groups;
-  for (const auto& [step_index, groups] : history_.get_retained_groups()) {
-    for (const Range& range : groups.get_ranges()) {
-      for (uint64_t group_index = range.begin; group_index < range.end; ++group_index) {
-        const bool is_owner = !links_.get_reduction_links(group_index).parent;
-        if (is_owner) retained_groups[step_index].insert(group_index);
-      }
+  for (const TileLayout& tile : step_->layout.tiles) {
+    if (links_.get_reduction_links(tile).parent) continue;
+    for (const auto& [step_index, groups] : history_.get_retained_groups()) {
+      if (groups.contains(tile.get_group_key())) retained_groups[step_index].insert(tile.get_group_key());
     }
   }
   for (const auto& [child, message] : std::exchange(child_reports_, {})) {

@@ -6,19 +6,29 @@
 
 namespace exactsplit {
 
-TaskStealer::TaskStealer(const StepSchedule& schedule, TileTasks& tasks)
-    : schedule_(schedule),
-      tasks_(tasks),
-      unfinished_teammates_(schedule.team.get_members().begin(), schedule.team.get_members().end()) {
-  unfinished_teammates_.erase(schedule.links.get_slot());
-  for (const RowRange shard : tasks.get_shards()) prepared_rows_.insert(shard);
+TaskStealer::TaskStealer(const StepSchedule& schedule, TileTasks& tasks) : schedule_(schedule), tasks_(tasks) {
+  const Slot slot = schedule.links.get_slot();
+  const Plan& plan = schedule.links.get_plan();
+  const GridRow& grid_row = schedule.grid_row;
+  const bool moves_blocks = plan.get_content().job().has_local_input() && !plan.get_content().has_failed_transfer();
+  const bool reads_rows = grid_row.get_row_group_input().compute_difference(schedule.resources.readable_rows).empty();
+  if (plan.get_member(slot).is_slow() || !(moves_blocks || reads_rows)) {
+    prepared_rows_ = grid_row.get_member_rows(slot);
+    return;
+  }
+  prepared_rows_ = grid_row.get_row_group_input();
+  partners_.insert(grid_row.get_row_group().begin(), grid_row.get_row_group().end());
+  partners_.erase(slot);
+  unfinished_partners_ = partners_;
 }
 
 void TaskStealer::record_backlog(Slot peer, Seconds backlog) {
-  const Team& team = schedule_.team;
-  if (backlog > 0 && team.is_in_grid_row(peer) &&
-      (team.contains(peer) ||
-       !team.get_member_rows(peer).compute_intersection(schedule_.resources.readable_rows).empty())) {
+  const GridRow& grid_row = schedule_.grid_row;
+  const auto can_read_rows = [&] {
+    return !grid_row.is_in_row_group(peer) &&
+           !grid_row.get_member_rows(peer).compute_intersection(schedule_.resources.readable_rows).empty();
+  };
+  if (backlog > 0 && grid_row.contains(peer) && (partners_.contains(peer) || can_read_rows())) {
     backlogs_[peer] = backlog;
   } else {
     backlogs_.erase(peer);
@@ -30,18 +40,21 @@ void TaskStealer::advance_time(Seconds elapsed) {
   if (!tasks_.has_running_task()) idle_seconds_ += elapsed;
 }
 
-// Prefers the victims whose tasks cost least: teammates, and then those whose shards this member has prepared.
-std::optional<Slot> TaskStealer::select_victim(bool is_idle) const {
+// Prefers the victims whose tasks cost least: those in the row group, and then those whose shards this member has
+// prepared.
+std::optional<Slot> TaskStealer::select_victim(bool is_idle, Seconds min_backlog) const {
   std::optional<std::tuple<bool, bool, Seconds, Slot>> best;
   for (const auto& [slot, backlog] : backlogs_) {
-    const bool is_teammate = schedule_.team.contains(slot);
-    const bool is_prepared = is_teammate || prepared_victims_.contains(slot);
-    if (is_prepared || is_idle)
-      best = std::max(best, std::optional(std::tuple(is_teammate, is_prepared, backlog, slot)));
+    const bool is_partner = partners_.contains(slot);
+    const bool is_prepared = is_partner || prepared_victims_.contains(slot);
+    if ((is_prepared || is_idle) && (!is_partner || backlog > min_backlog))
+      best = std::max(best, std::optional(std::tuple(is_partner, is_prepared, backlog, slot)));
   }
-  const bool has_lagging_teammate = best && std::get<0>(*best);
-  if (!has_lagging_teammate && !unfinished_teammates_.empty() && has_reached_end()) {
-    return *unfinished_teammates_.begin();
+  const bool has_lagging_partner = best && std::get<0>(*best);
+  if (!has_lagging_partner && !unfinished_partners_.empty() && has_reached_end()) {
+    // Members that finish together ask different ones.
+    const auto next = unfinished_partners_.upper_bound(schedule_.links.get_slot());
+    return next != unfinished_partners_.end() ? *next : *unfinished_partners_.begin();
   }
   return best ? std::optional(std::get<Slot>(*best)) : std::nullopt;
 }
@@ -55,11 +68,12 @@ size_t TaskStealer::choose_batch_size() const {
 }
 
 void TaskStealer::start_request() {
-  if (request_ || (backlogs_.empty() && unfinished_teammates_.empty())) return;
+  if (request_ || (backlogs_.empty() && unfinished_partners_.empty())) return;
   if (!tasks_.has_free_capacity() || tasks_.count_stealing_credits() == 0) return;
   const bool has_own_task = !has_reached_end() && !tasks_.is_window_full();
   const bool is_idle = !has_own_task && !tasks_.has_running_task();
-  const std::optional<Slot> victim = select_victim(is_idle);
+  // A holder with more column groups is at an earlier position, but need not finish later.
+  const std::optional<Slot> victim = select_victim(is_idle, has_own_task ? tasks_.estimate_duration(SIZE_MAX) : 0);
   if (!victim) return;
 
   request_ = {*victim, has_reached_end()};
@@ -70,6 +84,8 @@ void TaskStealer::start_request() {
   request.set_max_shard_rows(schedule_.resources.max_shard_rows);
   request.set_end_position(tasks_.get_next_position());
   *request.mutable_prepared_rows() = encode_range_set(prepared_rows_);
+  request.set_stored_column_groups(encode_column_groups(schedule_.resources.stored_groups));
+  request.set_seconds_per_row(tasks_.estimate_row_duration());
   if (has_own_task) request.set_min_lag_seconds(schedule_.links.get_timeouts().get_min_stealable_backlog());
   if (is_idle) {
     *request.mutable_readable_rows() = encode_range_set(schedule_.resources.readable_rows);
@@ -84,7 +100,7 @@ void TaskStealer::handle_reply(const wire::StealReply& reply) {
   const Request request = *std::exchange(request_, std::nullopt);
   if (reply.tasks().empty()) {
     backlogs_.erase(request.victim);
-    if (request.is_unconditional) unfinished_teammates_.erase(request.victim);
+    if (request.is_unconditional) unfinished_partners_.erase(request.victim);
     return;
   }
   prepared_victims_.insert(request.victim);

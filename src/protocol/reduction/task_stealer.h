@@ -26,17 +26,18 @@ class TaskStealer {
  private:
   struct Request {
     Slot victim = 0;
-    bool is_unconditional = false;  // A teammate refuses it only if it has no stealable task.
+    bool is_unconditional = false;  // The victim is in the row group, and this member has no task left.
   };
 
   [[nodiscard]] bool has_reached_end() const { return tasks_.get_queue().empty(); }
-  [[nodiscard]] std::optional<Slot> select_victim(bool is_idle) const;
+  [[nodiscard]] std::optional<Slot> select_victim(bool is_idle, Seconds min_backlog) const;
   [[nodiscard]] size_t choose_batch_size() const;
 
   const StepSchedule& schedule_;
   TileTasks& tasks_;
   std::map<Slot, Seconds> backlogs_;  // Of the members that have not refused since their last heartbeat.
-  std::set<Slot> unfinished_teammates_;
+  std::set<Slot> partners_;           // The other members of its row group, if it can count their tasks.
+  std::set<Slot> unfinished_partners_;
   std::set<Slot> prepared_victims_;
   RangeSet prepared_rows_;
   Seconds idle_seconds_ = 0;  // Since a shard was last prepared.

@@ -7,7 +7,7 @@
 namespace exactsplit {
 
 TileMerger::TileMerger(const StepSchedule& schedule, PartialSender& sender) : schedule_(schedule), sender_(sender) {
-  const auto is_in_other_row = [&](Slot child) { return !schedule.team.is_in_grid_row(child); };
+  const auto is_in_other_row = [&](Slot child) { return !schedule.grid_row.contains(child); };
   for (size_t position = 0; position < schedule.tiles.size(); ++position) {
     if (schedule.find_first_merger(position) != schedule.links.get_slot()) continue;
     const TreeLinks& links = schedule.get_links(position);
@@ -58,7 +58,7 @@ void TileMerger::handle_partial(Slot sender, const wire::Partial& partial, Bytes
   if (tile == nullptr || !is_first_partial(received_ids_[sender], partial_id)) return;
   received_ids_[sender].insert(partial_id);
   if (offered_ids_[sender].contains(partial_id)) --tile->awaited_count;
-  if (!schedule_.team.is_in_grid_row(sender)) --tile->missing_child_count;
+  if (!schedule_.grid_row.contains(sender)) --tile->missing_child_count;
   PartialSums sums{decode_range_set(partial.rows())};
   if (!sums.rows.empty()) sums.partials.push_back(std::move(payload));
   add_input(*position, std::move(sums), [this, sender, partial_id, needs_credit = partial.needs_credit()] {
@@ -92,7 +92,7 @@ void TileMerger::add_input(size_t position, PartialSums sums, std::function<void
 void TileMerger::merge_if_complete(size_t position) {
   Tile& tile = tiles_.at(position);
   if (tile.is_folding || tile.missing_child_count != 0 ||
-      !covers_grid_row(tile.sums.rows, schedule_.team.get_grid_row_input())) {
+      !covers_grid_row(tile.sums.rows, schedule_.grid_row.get_input())) {
     return;
   }
   tile.is_complete = true;

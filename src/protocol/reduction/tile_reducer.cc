@@ -29,7 +29,7 @@ void TileReducer::advance_time(Seconds elapsed) {
 
 void TileReducer::advance_tiles() {
   merger_.accept_offers();
-  // A teammate's earlier tiles come before this member's next one.
+  // Another holder's earlier tiles come before this member's next one.
   stealer_.start_request();
   tasks_.start_queued_tasks();
 }

@@ -12,6 +12,8 @@ constexpr size_t kRunningShardsPerThread = 4;
 // Each running task lists its shards. A task with this many keeps all threads busy.
 constexpr size_t kMaxRunningShardCount = size_t{1} << 15;
 constexpr Seconds kSpeedDecayTime = 1;
+// The time to count stored blocks, relative to reading the input and building them.
+constexpr double kStoredBlockCost = 0.25;
 
 }  // namespace
 
@@ -24,25 +26,28 @@ std::vector<RowRange> select_shards(std::span<const RowRange> shards, const Rang
 
 TileTasks::TileTasks(const StepSchedule& schedule) : schedule_(schedule) {
   const Slot slot = schedule.links.get_slot();
-  RangeSet team_rows;
-  if (schedule.team.get_members() != std::vector{slot}) team_shards_.emplace();
-  for (const Slot member : schedule.team.get_members()) {
-    team_rows.insert(schedule.team.get_member_rows(member));
-    if (!team_shards_) continue;
-    std::ranges::copy(schedule.links.get_plan().list_shards(member, schedule.resources.max_shard_rows),
-                      std::back_inserter(*team_shards_));
+  const Plan& plan = schedule.links.get_plan();
+  // Holders begin with different members, so that they do not all ask the same one for the state of its rows.
+  if (std::vector<Slot> members = schedule.grid_row.get_row_group(); members.size() > 1) {
+    std::ranges::rotate(members, std::ranges::find(members, slot));
+    shared_shards_.emplace();
+    for (const Slot member : members) {
+      std::ranges::copy(plan.list_shards(member, schedule.resources.max_shard_rows),
+                        std::back_inserter(*shared_shards_));
+    }
   }
   AnnounceTiles announcement{.shards = get_shards()};
   for (size_t position = 0; position < schedule.tiles.size(); ++position) {
     max_result_bytes_ = std::max(max_result_bytes_, estimate_result_size(position));
-    CountingTask task{position};
-    if (!is_stealable(task)) {
-      task.rows = schedule.team.get_member_rows(slot);
-    } else if (schedule.team.find_counting_member(schedule.tiles[position].layout.group_index) == slot) {
-      task.rows = team_rows;
-    }
+    const std::optional<Slot> holder =
+        plan.get_row_groups().find_counting_member(slot, schedule.tiles[position].layout);
+    if (holder && *holder != slot) continue;
+    CountingTask task{position,
+                      holder ? schedule.grid_row.get_row_group_input() : schedule.grid_row.get_member_rows(slot),
+                      holder.has_value()};
     if (task.rows.empty()) continue;
     announcement.tile_indices.push_back(schedule.tiles[position].task.tile_index);
+    if (task.is_shared) announcement.shared_tiles.insert(announcement.tile_indices.back());
     queue_.push_back(std::move(task));
   }
   schedule.actions.emplace_back(std::move(announcement));
@@ -94,7 +99,11 @@ void TileTasks::start_stolen_task(const CountingTask& task, std::span<const RowR
 void TileTasks::start_task(const CountingTask& task, std::span<const RowRange> shards, bool is_stolen) {
   ComputeTile action{schedule_.token, schedule_.tiles.at(task.position).task, select_shards(shards, task.rows),
                      is_stolen};
-  running_row_count_ += task.rows.size();
+  // The tiles in between start on the other threads.
+  if (const size_t distance = schedule_.resources.thread_count; !is_stolen && distance < queue_.size()) {
+    action.task.next_tile_index = schedule_.tiles[queue_[distance].position].task.tile_index;
+  }
+  running_cost_ += estimate_own_cost(task);
   running_shard_count_ += action.shards.size();
   charged_bytes_ += estimate_result_size(task.position);
   running_positions_.insert(task.position);
@@ -113,12 +122,13 @@ PartialSums TileTasks::finish_task(TileComputed result) {
   PartialSums sums{.partials = std::move(result.partials)};
   const size_t position = *schedule_.find_position(result.tile_index);
   for (const RowRange shard : result.shards) sums.rows.insert(shard);
-  running_row_count_ -= sums.rows.size();
+  const double cost = estimate_own_cost({position, sums.rows});
+  running_cost_ -= cost;
   running_shard_count_ -= result.shards.size();
   charged_bytes_ -= estimate_result_size(position);
   running_positions_.extract(position);
   const double decay = std::exp(-seconds_since_completion_ / kSpeedDecayTime);
-  recent_row_count_ = recent_row_count_ * decay + static_cast<double>(sums.rows.size());
+  recent_cost_ = recent_cost_ * decay + cost;
   recent_seconds_ = recent_seconds_ * decay + std::exchange(seconds_since_completion_, 0);
   return sums;
 }
@@ -136,10 +146,30 @@ void TileTasks::advance_time(Seconds elapsed) {
   if (has_running_task()) seconds_since_completion_ += elapsed;
 }
 
+double TileTasks::estimate_cost(const CountingTask& task, const ColumnGroupSet& stored_groups) const {
+  const std::optional<uint32_t> group = schedule_.tiles[task.position].layout.column_group;
+  const bool is_stored = group && stored_groups[*group % kMaxColumnGroupCount];
+  return static_cast<double>(task.rows.size()) * (is_stored ? kStoredBlockCost : 1);
+}
+
+double TileTasks::estimate_own_cost(const CountingTask& task) const {
+  const bool is_in_row_group = schedule_.grid_row.get_row_group_input().contains(task.rows.get_ranges().front().begin);
+  return estimate_cost(task, is_in_row_group ? schedule_.resources.stored_groups : ColumnGroupSet());
+}
+
+Seconds TileTasks::estimate_duration(size_t end_position) const {
+  double cost = 0;
+  for (const CountingTask& task : queue_) {
+    if (task.position >= end_position) break;
+    if (is_stealable(task)) cost += estimate_own_cost(task);
+  }
+  return cost * estimate_row_duration();
+}
+
 // The running tasks give a lower bound, so a member that completes none still attracts thieves.
 Seconds TileTasks::estimate_row_duration() const {
-  return std::max(recent_seconds_ / std::max(1.0, recent_row_count_),
-                  seconds_since_completion_ / static_cast<double>(std::max<uint64_t>(1, running_row_count_)));
+  return std::max(recent_seconds_ / std::max(1.0, recent_cost_),
+                  seconds_since_completion_ / std::max(1.0, running_cost_));
 }
 
 }  // namespace exactsplit

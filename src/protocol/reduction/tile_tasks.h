@@ -13,23 +13,24 @@ namespace exactsplit {
 // One tile over some shards.
 struct CountingTask {
   size_t position = 0;
-  RangeSet rows;  // Whole shards.
+  RangeSet rows;           // Whole shards.
+  bool is_shared = false;  // The member counts it as a holder, over the rows of its row group.
 };
 
 // Returns those of `shards` that are in `rows`.
 std::vector<RowRange> select_shards(std::span<const RowRange> shards, const RangeSet& rows);
 
-// The tasks of one member in one step: its share of the tiles, over its team's rows. Starts them in tile order, only a
-// few ahead of the threads so that the others can still be stolen, and only while their results fit in the credit
-// window. Not thread-safe.
+// The tasks of one member in one step: the tiles that it holds over its row group's rows, and those without a holder
+// over its own. Starts them in tile order, only a few ahead of the threads so that the others can still be stolen, and
+// only while their results fit in the credit window. Not thread-safe.
 class TileTasks {
  public:
   // `schedule` must outlive this object.
   explicit TileTasks(const StepSchedule& schedule);
 
-  // Of the team.
+  // Of the row group, beginning with the member's own.
   [[nodiscard]] const std::vector<RowRange>& get_shards() const {
-    return team_shards_ ? *team_shards_ : schedule_.resources.shards;
+    return shared_shards_ ? *shared_shards_ : schedule_.resources.shards;
   }
   // The tasks that have not started, by position.
   [[nodiscard]] const std::deque<CountingTask>& get_queue() const { return queue_; }
@@ -58,7 +59,13 @@ class TileTasks {
   [[nodiscard]] std::function<void()> charge_result(uint64_t size_bytes);
 
   void advance_time(Seconds elapsed);
-  // Returns the member's recent time for one row of one tile, or 0 if it is unknown.
+  // Returns the cost of a task for a member with the blocks of `stored_groups`, in rows that are read from the input.
+  [[nodiscard]] double estimate_cost(const CountingTask& task, const ColumnGroupSet& stored_groups) const;
+  // The same for this member.
+  [[nodiscard]] double estimate_own_cost(const CountingTask& task) const;
+  // Returns the estimated time of the stealable tasks before `end_position`.
+  [[nodiscard]] Seconds estimate_duration(size_t end_position) const;
+  // Returns the member's recent time for one unit of cost, or 0 if it is unknown.
   [[nodiscard]] Seconds estimate_row_duration() const;
 
  private:
@@ -67,17 +74,17 @@ class TileTasks {
   [[nodiscard]] bool has_charge() const { return has_running_task() || charged_result_count_ != 0; }
 
   const StepSchedule& schedule_;
-  std::optional<std::vector<RowRange>> team_shards_;  // Absent in a team of one.
+  std::optional<std::vector<RowRange>> shared_shards_;  // Absent in a row group of one.
   std::deque<CountingTask> queue_;
   uint64_t max_result_bytes_ = 1;  // Of any tile, as estimated.
   uint64_t charged_bytes_ = 0;     // Includes estimates for the running tasks.
   size_t charged_result_count_ = 0;
   std::multiset<size_t> running_positions_;
-  uint64_t running_row_count_ = 0;
+  double running_cost_ = 0;
   size_t running_shard_count_ = 0;
   Seconds seconds_since_completion_ = 0;  // In which a task was running.
   // Exponentially decaying sums over the finished tasks.
-  double recent_row_count_ = 0;
+  double recent_cost_ = 0;
   Seconds recent_seconds_ = 0;
 };
 

@@ -14,7 +14,7 @@
 namespace exactsplit {
 namespace {
 
-// The classes, anchors, nodes and segments of a typical team, for each row of one member. Cached bins take more.
+// The classes, anchors, nodes and segments of a typical row group, for each row of one member. Cached bins take more.
 constexpr uint64_t kMaxPrefaultedRowBytes = 64;
 
 Upstream find_parent(const Plan& plan, Slot slot) {

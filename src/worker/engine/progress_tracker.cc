@@ -44,8 +44,8 @@ void ProgressTracker::begin_step(StepToken token, const StepLayout& layout) {
   begin_step_phase(elapsed_seconds);
   finished_tile_count_ = 0;
   initial_activity_count_ = participant_.get_activity_count();
-  log_debug(loader_.get_job_id(), "step_index={} begins: phase={}, tile_count={}, team_size={}", token.step_index,
-            layout_.phase, layout_.tiles.size(), layout_.team_size);
+  log_debug(loader_.get_job_id(), "step_index={} begins: phase={}, tile_count={}, row_group_width={}", token.step_index,
+            layout_.phase, layout_.tiles.size(), participant_.get_state().plan->get_row_groups().get_width());
 }
 
 void ProgressTracker::observe_participant() {

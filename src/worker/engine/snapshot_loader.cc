@@ -14,6 +14,7 @@
 #include "store/content_object.h"
 #include "worker/engine/apply_outcome.h"
 #include "worker/engine/crash_history.h"
+#include "worker/engine/placement_summary.h"
 #include "worker/inventory/inventory_service.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -135,7 +136,18 @@ wire::JobSummary SnapshotLoader::create_summary(const std::shared_ptr<const Inve
   summary.set_cites_manifest(job->manifest.has_value());
   summary.set_has_local_input(
       std::ranges::any_of(job->input.paths, [](const std::string& path) { return path.starts_with("local://"); }));
+  summarize_columns(*record, *job, *dataset, summary);
+  const std::lock_guard lock(mutex_);
+  stripe_bounds_ = list_stripe_bounds(*dataset);
   return summary;
+}
+
+// A worker that has not summarized the job knows the stripes only while it is a member.
+std::shared_ptr<const std::vector<uint64_t>> SnapshotLoader::find_stripe_bounds() {
+  const Dataset* dataset = dataset_loader_.is_in_use() ? dataset_loader_.find_dataset() : nullptr;
+  const std::lock_guard lock(mutex_);
+  if (!stripe_bounds_ && dataset != nullptr) stripe_bounds_ = list_stripe_bounds(*dataset);
+  return stripe_bounds_;
 }
 
 StoreSnapshot SnapshotLoader::load_snapshot(const LoadStoreSnapshot& request) {
@@ -173,6 +185,7 @@ void SnapshotLoader::complete_snapshot(const LoadStoreSnapshot& request, bool is
                                        const std::shared_future<std::vector<WorkerIdentity>>& workers,
                                        StoreSnapshot& snapshot) {
   snapshot.job = snapshot.latest_plan ? snapshot.latest_plan->get_content().job() : summarize_job(is_new_job);
+  snapshot.stripe_bounds = find_stripe_bounds();
   if (!snapshot.latest_plan) return;
   snapshot.job.set_min_state_bytes(std::max(snapshot.job.min_state_bytes(), cache_.get_state_bytes()));
   snapshot.leased_workers = workers.get();

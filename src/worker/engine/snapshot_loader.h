@@ -52,6 +52,7 @@ class SnapshotLoader {
                                  const std::vector<WorkerIdentity>& workers);
   wire::JobSummary summarize_job(bool is_new_job);
   wire::JobSummary create_summary(const std::shared_ptr<const Inventory>& inventory);
+  std::shared_ptr<const std::vector<uint64_t>> find_stripe_bounds();
   // Adds what planning needs to `snapshot`. Its latest_plan, if there is one, is set.
   void complete_snapshot(const LoadStoreSnapshot& request, bool is_new_job,
                          const std::shared_future<std::vector<WorkerIdentity>>& workers, StoreSnapshot& snapshot);
@@ -65,6 +66,7 @@ class SnapshotLoader {
   std::atomic<bool> is_new_job_ = false;
   std::mutex mutex_;  // Guards the members below. Never held during I/O.
   std::optional<wire::JobSummary> summary_;
+  std::shared_ptr<const std::vector<uint64_t>> stripe_bounds_;
   std::optional<wire::MemoryRefusal> snapshot_refusal_;  // This worker cannot plan the job.
   // When inventory crashes first implicated this worker.
   std::optional<std::chrono::steady_clock::time_point> suspicion_time_;

@@ -55,6 +55,7 @@ struct StepExecutor::TileAccumulator {
   uint64_t generation = 0;
   std::weak_ptr<ReadPlan> read_plan;           // Empty for a stolen tile.
   std::vector<uint64_t> planned_task_indices;  // In read_plan, for each shard.
+  RangeSet checked_rows;                       // The task checks the versions of their files.
   std::atomic<size_t> next_shard_index = 0;
   std::mutex mutex;
   size_t finished_shard_count = 0;
@@ -224,8 +225,12 @@ void StepExecutor::start_action(AnnounceTiles action) {
   next_planned_task_index_ = 0;
   is_filling_cache_ = false;
   const size_t shard_count = announcement_->shards.size();
-  const auto list_reads = [step = step_.get(), tiles = announcement_, shard_count](uint64_t task_index) {
-    return step->list_reads(tiles->tile_indices[task_index / shard_count], tiles->shards[task_index % shard_count]);
+  const auto list_reads = [step = step_.get(), tiles = announcement_, shard_count, plan = epoch_.plan,
+                           slot = epoch_.slot](uint64_t task_index) {
+    const uint32_t tile_index = tiles->tile_indices[task_index / shard_count];
+    const RowRange shard = tiles->shards[task_index % shard_count];
+    const bool is_counted = tiles->shared_tiles.contains(tile_index) || plan->find_row_member(shard.begin) == slot;
+    return is_counted ? step->list_reads(tile_index, shard) : ColumnReads();
   };
   replace_read_plan(
       std::make_shared<ReadPlan>(*context_->dataset, announcement_->tile_indices.size() * shard_count, list_reads));
@@ -262,11 +267,24 @@ void StepExecutor::start_action(ComputeTile action) {
     accumulator->read_plan = read_plan_;
     accumulator->planned_task_indices = select_planned_tasks(accumulator->action, *read_plan_);
   }
+  accumulator->checked_rows = select_checked_rows(accumulator->action);
   submit_shard_loop(accumulator, TaskRank::kTile);
 }
 
+// A holder may be unable to see the files of other members, so each checks its own in its first task.
+RangeSet StepExecutor::select_checked_rows(const ComputeTile& action) const {
+  const bool is_shared = epoch_.plan->get_row_groups().get_width() > 1;
+  if (is_shared ? action.is_stolen || action.task.tile_index != announcement_->tile_indices.front()
+                : action.task.tile_index != 0) {
+    return {};
+  }
+  RangeSet rows;
+  for (const RowRange range : is_shared ? epoch_.plan->list_rows(epoch_.slot) : action.shards) rows.insert(range);
+  return rows;
+}
+
 std::vector<uint64_t> StepExecutor::select_planned_tasks(const ComputeTile& action, ReadPlan& read_plan) {
-  const auto& [tile_indices, shards] = *announcement_;
+  const auto& [tile_indices, shards, shared_tiles] = *announcement_;
   const uint64_t first_task_index =
       (std::ranges::lower_bound(tile_indices, action.task.tile_index) - tile_indices.begin()) * shards.size();
   std::vector<uint64_t> task_indices;
@@ -342,7 +360,7 @@ std::optional<Bytes> StepExecutor::add_shard(size_t shard_index, const TileAccum
   const size_t next_index = accumulator.next_shard_index;
   auto partial = builder.add_shard(shard, next_index < action.shards.size() ? action.shards[next_index] : RowRange());
   // Once a step, so that cached bins do not hide a changed file. An S3 object that was just read needs no request.
-  if (action.task.tile_index == 0) context_->dataset->check_versions(shard);
+  if (accumulator.checked_rows.contains(shard.begin)) context_->dataset->check_versions(shard);
   return partial;
 }
 

@@ -60,6 +60,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   void run_handler(const ExchangeHeader& request, const std::function<void()>& call);
   void record_task_times();
   void post_result(StepToken token, TaskResult result) const;
+  [[nodiscard]] RangeSet select_checked_rows(const ComputeTile& action) const;
   // Returns the ReadPlan's task index for each shard of `action`, and skips the announced tasks that it omits.
   std::vector<uint64_t> select_planned_tasks(const ComputeTile& action, ReadPlan& read_plan);
   void submit_shard_loop(const std::shared_ptr<TileAccumulator>& accumulator, TaskRank rank,

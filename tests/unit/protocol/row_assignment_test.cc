@@ -1,4 +1,4 @@
-#include "protocol/membership/row_assignment.h"
+#include "protocol/placement/row_assignment.h"
 
 #include <gmock/gmock.h>
 

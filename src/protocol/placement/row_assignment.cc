@@ -1,4 +1,4 @@
-#include "protocol/membership/row_assignment.h"
+#include "protocol/placement/row_assignment.h"
 
 #include <algorithm>
 #include <cmath>
@@ -280,7 +280,8 @@ PeakLoad compute_peak_load(std::span<const RowHolder> holders) {
 
 }  // namespace
 
-RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, AssignmentOptions options) {
+RangeSet assign_rows(const RangeSet& all_rows, std::span<RowHolder> holders, AssignmentOptions options) {
+  const uint64_t row_count = all_rows.size();
   for (RowHolder& holder : holders) remove_unreadable_rows(holder);
   if (options.may_move_rows) remove_excess_rows(row_count, holders, options.avoids_small_pieces);
   RangeSet assigned;
@@ -289,7 +290,6 @@ RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, Assignmen
     for (const RowRange& range : holder.rows) assigned.insert(range);
     row_counts.push_back(count_rows(holder));
   }
-  const RangeSet all_rows({0, row_count});
   std::vector<RowClass> classes = classify_rows(all_rows.compute_difference(assigned), holders);
   const uint64_t min_piece_rows =
       std::max<uint64_t>(1, row_count / std::max<size_t>(1, holders.size()) / kMaxPiecesPerShare);

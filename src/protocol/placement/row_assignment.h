@@ -24,8 +24,13 @@ struct AssignmentOptions {
 
 // Completes the `rows` of `holders`, which must be disjoint, so that row counts follow weights as closely as
 // readability allows. Holders keep the rows that they can still read, and with them their cached bins.
-// Returns the rows below `row_count` that no holder can read.
-RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, AssignmentOptions options);
+// Returns those of `all_rows` that no holder can read.
+RangeSet assign_rows(const RangeSet& all_rows, std::span<RowHolder> holders, AssignmentOptions options);
+
+// The same for the rows below `row_count`.
+inline RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, AssignmentOptions options) {
+  return assign_rows(RangeSet({0, row_count}), holders, options);
+}
 
 // Returns whether the holder's cached_rows include nearly all of its rows.
 bool has_cached_rows(const RowHolder& holder);

@@ -1,4 +1,4 @@
-#include "protocol/membership/team_rows.h"
+#include "protocol/placement/row_group_rows.h"
 
 #include <gtest/gtest.h>
 
@@ -20,10 +20,13 @@ std::set<RowRange> list_all_shards(const Plan& plan) {
   return shards;
 }
 
-TEST(TeamRowsTest, CutsNoShardAndKeepsMembersBalancedWhileTheyDrainAndJoin) {
-  PlanRequest request{.team_size = 6, .shard_rows = kShardRows};
+TEST(RowGroupRowsTest, CutsNoShardAndKeepsMembersBalancedWhileTheyDrainAndJoin) {
+  PlanRequest request;
+  request.job.set_column_groups(std::string(60, 8));
+  request.job.set_requested_row_group_width(6);
   request.job.set_row_count(kRowCount);
   wire::PollReply reply;
+  reply.mutable_capacity()->set_shard_rows(kShardRows);
   *reply.mutable_readable_rows() = encode_range_set(RangeSet({0, kRowCount}));
   Incarnation incarnation = 0;
   const auto add_workers_until = [&](size_t worker_count) {

@@ -1,0 +1,158 @@
+#include "protocol/placement/column_assignment.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <vector>
+
+namespace exactsplit {
+namespace {
+
+// Of a column without blocks. It costs about four with them, but only once, and then any thief can share that work.
+constexpr double kColdCost = 2;
+// A move must shorten the time of the last holder by this factor, so that noise in the speeds moves nothing.
+constexpr double kMinSpeedup = 1.05;
+
+class ColumnDealer {
+ public:
+  ColumnDealer(std::string_view group_sizes, std::span<const ColumnHolder> holders)
+      : group_sizes_(group_sizes), holders_(holders), loads_(holders.size()), held_groups_(holders.size()) {
+    for (size_t offset = 0; offset < holders.size(); ++offset) {
+      if (holders[offset].speed > 0) offsets_.push_back(offset);
+    }
+    for (size_t group = 0; group < group_sizes.size(); ++group) {
+      if (get_size(group) > 0) groups_.push_back(group);
+    }
+  }
+
+  wire::RowGroup deal_groups() {
+    add_warm_groups();
+    add_cold_groups();
+    for (size_t count = 0; count < 2 * groups_.size() && try_relieve_last_holder();) ++count;
+    wire::RowGroup row_group;
+    std::string& encoded = *row_group.mutable_holders() = std::string(group_sizes_.size(), '\0');
+    for (const size_t offset : offsets_) {
+      for (const size_t group : held_groups_[offset]) encoded[group] = static_cast<char>(offset + 1);
+    }
+    row_group.set_second_holders(select_second_holders(encoded));
+    return row_group;
+  }
+
+ private:
+  [[nodiscard]] double get_size(size_t group) const { return static_cast<uint8_t>(group_sizes_[group]); }
+
+  [[nodiscard]] bool is_warm(size_t offset, size_t group) const {
+    return holders_[offset].previous_groups[group] || holders_[offset].stored_groups[group];
+  }
+
+  [[nodiscard]] double get_cost(size_t offset, size_t group) const {
+    return get_size(group) * (is_warm(offset, group) ? 1 : kColdCost) / holders_[offset].speed;
+  }
+
+  [[nodiscard]] double estimate_load(size_t offset, size_t added_group) const {
+    return loads_[offset] + get_cost(offset, added_group);
+  }
+
+  void add_group(size_t offset, size_t group) {
+    loads_[offset] += get_cost(offset, group);
+    held_groups_[offset].push_back(group);
+  }
+
+  // Groups with the fewest choices come first.
+  void add_warm_groups() {
+    std::vector<std::pair<size_t, std::vector<size_t>>> choices;
+    for (const size_t group : groups_) {
+      std::vector<size_t> offsets;
+      const auto previous =
+          std::ranges::find_if(offsets_, [&](size_t offset) { return holders_[offset].previous_groups[group]; });
+      if (previous != offsets_.end()) {
+        offsets.push_back(*previous);
+      } else {
+        std::ranges::copy_if(offsets_, std::back_inserter(offsets),
+                             [&](size_t offset) { return is_warm(offset, group); });
+      }
+      if (!offsets.empty()) choices.emplace_back(group, std::move(offsets));
+    }
+    std::ranges::stable_sort(choices, {}, [](const auto& choice) { return choice.second.size(); });
+    for (const auto& [group, offsets] : choices) {
+      add_group(std::ranges::min(offsets, {}, [&](size_t offset) { return estimate_load(offset, group); }), group);
+    }
+  }
+
+  void add_cold_groups() {
+    std::vector<size_t> unaligned_groups;
+    for (size_t rank = 0; rank < groups_.size(); ++rank) {
+      const size_t group = groups_[rank];
+      if (std::ranges::any_of(offsets_, [&](size_t offset) { return is_warm(offset, group); })) continue;
+      if (const size_t offset = rank % holders_.size(); holders_[offset].speed > 0) {
+        add_group(offset, group);
+      } else {
+        unaligned_groups.push_back(group);
+      }
+    }
+    for (const size_t group : unaligned_groups) {
+      add_group(std::ranges::min(offsets_, {}, [&](size_t offset) { return estimate_load(offset, group); }), group);
+    }
+  }
+
+  // Among equal moves it makes that of the last group, whose tiles a running step is least likely to have finished.
+  bool try_relieve_last_holder() {
+    const size_t donor = std::ranges::max(offsets_, {}, [this](size_t offset) { return loads_[offset]; });
+    std::vector<size_t>& groups = held_groups_[donor];
+    std::ranges::sort(groups, std::greater());
+    double best_load = loads_[donor] / kMinSpeedup;
+    std::optional<std::pair<size_t, size_t>> best_move;
+    for (const size_t group : groups) {
+      for (const size_t offset : offsets_) {
+        if (estimate_load(offset, group) >= best_load) continue;
+        best_load = estimate_load(offset, group);
+        best_move = {offset, group};
+      }
+    }
+    if (!best_move) return false;
+    const auto [offset, group] = *best_move;
+    loads_[donor] -= get_cost(donor, group);
+    std::erase(groups, group);
+    add_group(offset, group);
+    return true;
+  }
+
+  // The groups of one holder have different second holders, which can all take over from it at once.
+  [[nodiscard]] std::string select_second_holders(const std::string& first_holders) const {
+    std::vector<double> column_counts(holders_.size());
+    for (const size_t group : groups_) column_counts[first_holders[group] - 1] += get_size(group);
+    std::vector<size_t> distances(holders_.size());  // From each holder to its latest second holder.
+    std::string encoded;
+    for (const size_t group : groups_ | std::views::reverse) {
+      const size_t first = first_holders[group] - 1;
+      std::optional<size_t> second;
+      ++distances[first];
+      for (size_t step = 0; step < holders_.size(); ++step) {
+        const size_t offset = (first + 1 + (distances[first] + step) % (holders_.size() - 1)) % holders_.size();
+        const ColumnHolder& holder = holders_[offset];
+        const bool has_room = column_counts[offset] + get_size(group) <= holder.max_column_count;
+        if (holder.speed > 0 && (holder.stored_groups[group] || (has_room && !second))) second = offset;
+      }
+      if (!second) continue;
+      column_counts[*second] += get_size(group);
+      encoded.resize(group_sizes_.size());
+      encoded[group] = static_cast<char>(*second + 1);
+    }
+    return encoded;
+  }
+
+  std::string_view group_sizes_;
+  std::span<const ColumnHolder> holders_;
+  std::vector<size_t> offsets_;  // Of the holders with a speed.
+  std::vector<size_t> groups_;   // With at least one column.
+  std::vector<double> loads_;    // By offset: the time of its groups.
+  std::vector<std::vector<size_t>> held_groups_;
+};
+
+}  // namespace
+
+wire::RowGroup assign_column_groups(std::string_view group_sizes, std::span<const ColumnHolder> holders) {
+  return ColumnDealer(group_sizes, holders).deal_groups();
+}
+
+}  // namespace exactsplit

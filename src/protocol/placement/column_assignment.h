@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+
+#include "protocol/core/row_groups.h"
+
+namespace exactsplit {
+
+// One slot of a row group.
+struct ColumnHolder {
+  double speed = 0;                // In any unit. 0 if the slot is vacant, or its member must hold nothing.
+  ColumnGroupSet previous_groups;  // Those that it holds in the previous plan.
+  ColumnGroupSet stored_groups;    // It has their blocks of the row group's rows.
+  double max_column_count = 0;     // For whose blocks it has room.
+};
+
+// Deals column groups out to `holders`, of which at least one has a speed, so that the last one finishes early. Byte i
+// of `group_sizes` is the column count of group i. A group stays with its blocks unless moving it saves time although
+// they must be built again, and else has the same offset in all row groups. The last groups, whose tiles run last, get
+// a second holder as far as there is room.
+wire::RowGroup assign_column_groups(std::string_view group_sizes, std::span<const ColumnHolder> holders);
+
+}  // namespace exactsplit

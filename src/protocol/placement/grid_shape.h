@@ -1,0 +1,33 @@
+#pragma once
+
+#include "protocol/core/row_groups.h"
+
+namespace exactsplit {
+
+// What decides the cost of a row group's width (journal/grid.md).
+struct ShapeInput {
+  const wire::JobSummary& job;
+  size_t member_count = 1;
+  wire::Capacity capacity;  // The minimum over the members.
+  uint32_t radix = 32;
+};
+
+// Blocks that the members have, and the width that keeps them where they are.
+struct WarmShape {
+  uint32_t width = 1;
+  double cell_fraction = 0;  // Of the job's cells.
+};
+
+// Returns the width of the widest row group if `member_count` members form the fewest groups of at most `max_width`.
+uint32_t compute_even_width(size_t member_count, uint32_t max_width);
+
+// Returns whether the job can use row groups of `warm.width`, and they are faster than any that start without blocks.
+bool is_warm_shape_best(const ShapeInput& input, WarmShape warm);
+
+// Returns the width with the least estimated time for members without blocks.
+uint32_t choose_cold_width(const ShapeInput& input);
+
+// Returns a multiple of `width` that gives each member few peers.
+uint32_t choose_row_length(uint32_t width, size_t row_group_count, uint32_t radix);
+
+}  // namespace exactsplit

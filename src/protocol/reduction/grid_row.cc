@@ -1,0 +1,24 @@
+#include "protocol/reduction/grid_row.h"
+
+#include <algorithm>
+
+namespace exactsplit {
+
+GridRow::GridRow(const Plan& plan, Slot slot, const StepLayout& layout) : row_group_{slot} {
+  for (const Slot other : plan.get_topology().list_grid_row(slot)) {
+    RangeSet& rows = member_rows_[other];
+    for (const RowRange& range : plan.list_rows(other)) rows.insert(range);
+    input_.insert(rows);
+  }
+  const RowGroups& row_groups = plan.get_row_groups();
+  if (std::ranges::any_of(layout.tiles, [&](const TileLayout& tile) {
+        return row_groups.find_counting_member(slot, tile).has_value();
+      })) {
+    row_group_ = row_groups.list_members(slot);
+  }
+  for (const Slot member : row_group_) row_group_input_.insert(member_rows_.at(member));
+}
+
+bool GridRow::is_in_row_group(Slot slot) const { return std::ranges::binary_search(row_group_, slot); }
+
+}  // namespace exactsplit

@@ -1,0 +1,52 @@
+#include "worker/engine/placement_summary.h"
+
+#include <algorithm>
+
+#include "input/dataset.h"
+#include "input/inventory/inventory.h"
+#include "input/stripe_map.h"
+#include "model/job.h"
+#include "step/placement_parameters.h"
+#include "step/program_traits.h"
+#include "worker/job_store/job_store.h"
+
+namespace exactsplit {
+namespace {
+
+// A counter takes about half a byte, and realistic columns have half of the most bins.
+constexpr double kTableBytesPerCounter = 0.27;
+// Deeper nodes have too few rows to fill their histograms.
+constexpr uint32_t kMaxCountedDepth = 10;
+
+}  // namespace
+
+void summarize_columns(const JobRecord& record, const Job& job, const Dataset& dataset, wire::JobSummary& summary) {
+  const ProgramTraits& traits = get_program_traits(record.kind);
+  if (!traits.grows_policy && !traits.moves_blocks) return;
+  summary.set_requested_row_group_width(parse_row_group_width(record.parameters));
+  // Freezing leaves the blocks with the members of their rows, and a holder would parse all columns of a CSV file.
+  const bool has_csv_file =
+      std::ranges::any_of(dataset.get_inventory().files, [](const InputFile& file) { return file.csv.has_value(); });
+  if ((!summary.cites_manifest() || has_csv_file) && summary.requested_row_group_width() == 0) return;
+  std::string& group_sizes = *summary.mutable_column_groups();
+  for (const JobColumn& column : job.columns) {
+    const size_t group = dataset.get_column_group(column.name) % kMaxColumnGroupCount;
+    group_sizes.resize(std::max(group_sizes.size(), group + 1));
+    group_sizes[group] = static_cast<char>(std::min(static_cast<uint8_t>(group_sizes[group]) + 1, UINT8_MAX));
+  }
+  const uint32_t depth = job.settings.tree ? job.settings.tree->max_depth : TreeSettings().max_depth;
+  const uint64_t leaf_count = uint64_t{1} << (std::clamp(depth, 1U, kMaxCountedDepth) - 1);
+  const uint64_t counter_count = job.columns.size() * job.max_bins * leaf_count * job.settings.get_class_count();
+  summary.set_table_bytes(static_cast<uint64_t>(kTableBytesPerCounter * static_cast<double>(counter_count)));
+  summary.set_moves_blocks(traits.moves_blocks);
+  summary.set_keeps_blocks(true);
+}
+
+std::shared_ptr<const std::vector<uint64_t>> list_stripe_bounds(const Dataset& dataset) {
+  std::vector<uint64_t> bounds;
+  for (const RowRange stripe : dataset.get_stripes().split_rows({0, dataset.get_row_count()}))
+    bounds.push_back(stripe.begin);
+  return std::make_shared<const std::vector<uint64_t>>(std::move(bounds));
+}
+
+}  // namespace exactsplit

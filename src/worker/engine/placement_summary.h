@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/core/row_groups.h"
+
+// What a plan needs to know about a job's input to place it.
+namespace exactsplit {
+
+class Dataset;
+struct Job;
+struct JobRecord;
+
+// Sets the fields of `summary` that decide the width of its row groups. Its cites_manifest is set.
+void summarize_columns(const JobRecord& record, const Job& job, const Dataset& dataset, wire::JobSummary& summary);
+
+// Returns the first row of each stripe.
+std::shared_ptr<const std::vector<uint64_t>> list_stripe_bounds(const Dataset& dataset);
+
+}  // namespace exactsplit
