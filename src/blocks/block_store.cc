@@ -366,6 +366,11 @@ ColumnGroupSet BlockStore::get_column_groups(ByteView stripe) const {
          (cached != cached_column_groups_.end() ? cached->second : ColumnGroupSet());
 }
 
+bool BlockStore::has_column_groups() const {
+  const std::lock_guard lock(mutex_);
+  return !cached_column_groups_.empty() || !index_.get_segments().empty();
+}
+
 void BlockStore::record_cached_block(const BlockKey& key) {
   constexpr uint64_t kMinCachedStripeBytes = uint64_t{64} << 10;
   if (key.column_group == kNoColumnGroup) return;

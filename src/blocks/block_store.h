@@ -79,6 +79,7 @@ class BlockStore final : private DiskSharer {
   // Returns the groups of which the worker has any block with this BlockKey::stripe: on disk, or recently in memory. A
   // hint for placement, without I/O or any effect on eviction.
   [[nodiscard]] ColumnGroupSet get_column_groups(ByteView stripe) const;
+  [[nodiscard]] bool has_column_groups() const;  // Of any stripe.
   // Makes that include a block that may only be in memory.
   void record_cached_block(const BlockKey& key);
   // Returns the most that the store may hold under its limit and the file system's free space.

@@ -14,7 +14,6 @@ struct ProgramTraits {
   bool freezes_columns = false;  // Unless the job cites a manifest.
   bool counts_histograms = true;
   bool grows_policy = false;
-  bool moves_blocks = false;   // It leaves blocks with their holders for later jobs, also those of worker-local files.
   bool writes_output = false;  // To the directory in the parameter "output", which it commits before its outcome.
   bool moves_blocks = false;   // It exists to store blocks at their holders, even if it must send them there.
   uint64_t parameter_copy_count = kDefaultParameterCopyCount;

@@ -37,9 +37,13 @@ void clear_placement(wire::Plan& plan) {
   plan.clear_shard_rows();
 }
 
-// The rows of the worker's latest job are exact, but they do not outlast a restart or a job on fewer workers.
-RangeSet find_cached_rows(const wire::PollReply& reply) {
+// The rows of the worker's latest job are exact, but they do not outlast a restart. Those of its blocks include each
+// stripe that it shares with other workers.
+RangeSet find_cached_rows(const PlanRequest& request, const wire::PollReply& reply) {
+  constexpr size_t kMinStripesPerWorker = 4;
   RangeSet latest_rows = decode_range_set(reply.cached_rows());
+  if (request.stripe_bounds && request.stripe_bounds->size() < kMinStripesPerWorker * request.candidates.size())
+    return latest_rows;
   RangeSet block_rows = decode_range_set(reply.blocks().rows());
   return 2 * latest_rows.compute_intersection(block_rows).size() >= block_rows.size() ? latest_rows : block_rows;
 }
@@ -169,7 +173,7 @@ class PlanBuilder {
     const PlanCandidate& member = *grid_.slots[own_slot];
     RowHolder holder{.weight = std::max<double>(1, member.reply.capacity().thread_count()),
                      .readable_rows = decode_range_set(member.reply.readable_rows()),
-                     .cached_rows = find_cached_rows(member.reply)};
+                     .cached_rows = find_cached_rows(request_, member.reply)};
     // Even a few rows would cost a slow member a table for each tile.
     if (is_slow(member)) {
       holder.weight = std::numeric_limits<float>::epsilon();

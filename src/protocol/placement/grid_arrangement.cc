@@ -58,6 +58,18 @@ std::vector<BlockHolder> list_block_holders(const PlanRequest& request, std::spa
   return holders;
 }
 
+// Members of a plan by rows that share their stripes report the same rows too, but each has all column groups.
+bool divides_column_groups(const Cluster& cluster) {
+  constexpr double kMaxMeanFraction = 0.9;
+  ColumnGroupSet groups;
+  double count_sum = 0;
+  for (const BlockHolder& member : cluster.members) {
+    groups |= member.column_groups;
+    count_sum += static_cast<double>(member.column_groups.count());
+  }
+  return count_sum < kMaxMeanFraction * static_cast<double>(groups.count() * cluster.members.size());
+}
+
 // Moves the holders with blocks into clusters, the largest cluster first.
 std::vector<Cluster> take_clusters(std::vector<BlockHolder>& holders) {
   std::vector<Cluster> clusters;
@@ -76,6 +88,12 @@ std::vector<Cluster> take_clusters(std::vector<BlockHolder>& holders) {
     cluster->members.push_back(std::move(holder));
   }
   holders = std::move(cold_holders);
+  for (size_t index = clusters.size(); index-- > 0;) {
+    if (divides_column_groups(clusters[index])) continue;
+    for (; clusters[index].members.size() > 1; clusters[index].members.pop_back()) {
+      clusters.push_back({clusters[index].rows, {clusters[index].members.back()}});
+    }
+  }
   std::ranges::stable_sort(clusters, std::greater(), [](const Cluster& cluster) { return cluster.members.size(); });
   return clusters;
 }

@@ -85,8 +85,8 @@ void assign_member_rows(const RowHolder& group, std::span<const uint64_t> stripe
   holders.reserve(members.size());
   for (const RowHolder* member : members) holders.push_back({member->weight, member->readable_rows});
   assign_rows(rows, holders, {});
-  // A member does little for its own rows, so they may differ by half.
-  snap_to_stripes(holders, stripe_bounds, rows.size() / members.size() / 2);
+  // A member does little for its own rows, so they need not be equal.
+  snap_to_stripes(holders, stripe_bounds, rows.size() / members.size());
   for (size_t index = 0; index < members.size(); ++index) members[index]->rows = std::move(holders[index].rows);
 }
 

@@ -6,6 +6,7 @@
 #include "input/inventory/absent_rows.h"
 #include "protocol/membership/plan_builder.h"
 #include "shard/shard_history.h"
+#include "worker/engine/placement_summary.h"
 
 namespace exactsplit {
 namespace {
@@ -48,15 +49,21 @@ void AdmissionResponder::answer_decided_poll() {
 }
 
 void AdmissionResponder::answer_poll() {
-  const auto create_reply = [this](const RangeSet& present_rows, const RangeSet& cached_rows,
-                                   const RangeSet& changed_rows = {}) -> Reply {
+  const BlockStore& block_store = context_.resources.block_store;
+  const bool places_blocks =
+      !context_.polled_job.column_groups().empty() && compute_useful_worker_count(context_.polled_job) > 1;
+  const uint64_t capacity_bytes = places_blocks ? block_store.measure_capacity_bytes() : 0;
+  const auto create_reply = [this, capacity_bytes](const RangeSet& present_rows, const RangeSet& cached_rows,
+                                                   const RangeSet& changed_rows = {},
+                                                   wire::BlockSummary blocks = {}) -> Reply {
+    blocks.set_capacity_bytes(capacity_bytes);
     return [=, this](Participant& participant) {
       const std::optional<wire::Capacity> capacity = ticket_.get_capacity();
       if (!capacity) return participant.handle_admission(std::nullopt);
       const RangeSet rows = present_rows.compute_difference(error_handler_.get_policy().get_unreadable_rows());
       const RangeSet& avoided_rows = error_handler_.get_policy().get_avoided_rows();
       participant.handle_admission(Admission{*capacity, rows.compute_difference(avoided_rows), cached_rows,
-                                             rows.compute_intersection(avoided_rows), changed_rows});
+                                             rows.compute_intersection(avoided_rows), changed_rows, blocks});
     };
   };
   const RangeSet all_rows({0, context_.polled_job.row_count()});
@@ -73,17 +80,23 @@ void AdmissionResponder::answer_poll() {
   const bool is_local = context_.polled_job.has_local_input();
   // A worker offers the rows of a plain path without looking for it, until a read has failed.
   const RangeSet suspect_rows = error_handler_.get_policy().get_suspect_rows();
-  if ((!is_local && !searches_history && suspect_rows.empty()) || !ticket_.get_capacity())
+  // A member's blocks of other rows do not affect the next plan.
+  const std::optional<Slot> slot = context_.get_state().find_own_slot();
+  RangeSet block_rows;
+  if (places_blocks && block_store.has_column_groups())
+    block_rows = slot ? context_.get_state().plan->list_row_group_rows(*slot) : all_rows;
+  if ((!is_local && !searches_history && suspect_rows.empty() && block_rows.empty()) || !ticket_.get_capacity())
     return context_.create_reply_poster()(create_reply(all_rows, cached_rows));
   context_.call_store(
-      [=, this, digest = context_.polled_job.inventory_digest(),
+      [=, this, &block_store, digest = context_.polled_job.inventory_digest(),
        assigned_rows = error_handler_.get_policy().get_assigned_rows()](JobLoader& loader) -> Reply {
         const std::shared_ptr<const Dataset> dataset = loader.get_dataset_loader().load_dataset(digest);
         const RangeSet rows = dataset->find_readable_rows().compute_difference(
             find_absent_rows(dataset->get_storage(), dataset->get_inventory(), suspect_rows));
         const RangeSet changed_rows = dataset->find_changed_rows(all_rows.compute_difference(rows));
         const Reply reply =
-            create_reply(rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows, changed_rows);
+            create_reply(rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows, changed_rows,
+                         summarize_blocks(list_stored_stripes(block_store, *dataset, block_rows)));
         return [this, reply, error = find_version_error(*dataset, assigned_rows.compute_difference(rows))](
                    Participant& participant) {
           error_handler_.get_policy().record_file_check(error);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "blocks/block_store.h"
 #include "input/dataset.h"
 #include "input/inventory/inventory.h"
 #include "input/stripe_map.h"
@@ -47,6 +48,18 @@ std::shared_ptr<const std::vector<uint64_t>> list_stripe_bounds(const Dataset& d
   for (const RowRange stripe : dataset.get_stripes().split_rows({0, dataset.get_row_count()}))
     bounds.push_back(stripe.begin);
   return std::make_shared<const std::vector<uint64_t>>(std::move(bounds));
+}
+
+std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Dataset& dataset, const RangeSet& rows) {
+  const StripeMap& stripes = dataset.get_stripes();
+  std::vector<StoredStripe> stored;
+  for (const RowRange range : rows.get_ranges()) {
+    for (const RowRange piece : stripes.split_rows(range)) {
+      stored.push_back(
+          {piece, blocks.get_column_groups(dataset.identify_rows(stripes.find_stripe(piece.begin))->digest)});
+    }
+  }
+  return stored;
 }
 
 }  // namespace exactsplit

@@ -3,11 +3,12 @@
 #include <memory>
 #include <vector>
 
-#include "protocol/core/row_groups.h"
+#include "protocol/placement/block_summary.h"
 
 // What a plan needs to know about a job's input to place it.
 namespace exactsplit {
 
+class BlockStore;
 class Dataset;
 struct Job;
 struct JobRecord;
@@ -17,5 +18,8 @@ void summarize_columns(const JobRecord& record, const Job& job, const Dataset& d
 
 // Returns the first row of each stripe.
 std::shared_ptr<const std::vector<uint64_t>> list_stripe_bounds(const Dataset& dataset);
+
+// Returns the stripes that overlap `rows`, with the column groups of which `blocks` has any part.
+std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Dataset& dataset, const RangeSet& rows);
 
 }  // namespace exactsplit

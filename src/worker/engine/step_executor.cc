@@ -9,6 +9,7 @@
 #include "shard/shard_history.h"
 #include "store/s3_client.h"
 #include "worker/engine/crash_reporter.h"
+#include "worker/engine/placement_summary.h"
 #include "worker/exchange/member_finder.h"
 #include "worker/runtime/log.h"
 
@@ -203,7 +204,13 @@ PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionL
   if (!step_) return {};
   StepLayout layout = step_->get_layout();
   reserve_large_tiles(layout);
-  return {std::move(layout), std::bind_front(&Step::merge_entry, step_.get())};
+  PreparedStep step{std::move(layout), std::bind_front(&Step::merge_entry, step_.get())};
+  if (epoch.plan->get_member_count() > 1 &&
+      std::ranges::any_of(step.layout.tiles, [](const TileLayout& tile) { return tile.column_group.has_value(); })) {
+    step.stored_groups = find_common_groups(
+        list_stored_stripes(resources_.block_store, *context_->dataset, epoch.plan->list_row_group_rows(epoch.slot)));
+  }
+  return step;
 }
 
 // The tiles are sized for the job's first members, which may have had more credit than this worker.
