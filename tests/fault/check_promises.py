@@ -18,7 +18,7 @@ from promise_check.client import RecordingClient
 from promise_check.history import HistoryWriter, read_events
 from promise_check.load import LoadGenerator, audit_jobs
 from promise_check.revisions import ChangingInput
-from promise_check.workload import create_apply_cases, create_team_cases, load_cases
+from promise_check.workload import create_apply_cases, create_grid_cases, load_cases
 
 REVISION_DIRECTORY_NAME = "revisions"
 
@@ -47,8 +47,8 @@ def run_recording(options):
     cases = load_cases(options.workload, is_local=not options.shared_mount)
     cases = {name: cases[name] for name in options.cases or cases}
     apply_cases = create_apply_cases(cases, options.apply_outputs) if options.apply_outputs else {}
-    if options.teams:
-        cases |= create_team_cases(cases)
+    if options.grids:
+        cases |= create_grid_cases(cases)
     cases |= apply_cases
     max_worker_count = options.max_workers or len(client.addresses)
     with LoadGenerator(client, options.seed) as load:
@@ -99,7 +99,9 @@ def parse_arguments():
     record.add_argument("--seconds", type=float, required=True)
     record.add_argument("--exit-on-result", action="store_true", help="after --seconds, exit at the next saved result")
     record.add_argument("--cases", nargs="+", help="names in the workload's cases.json. Default: all")
-    record.add_argument("--teams", action="store_true", help="also submit each case with several values of team_size")
+    record.add_argument(
+        "--grids", action="store_true", help="also submit each case with several values of row_group_width"
+    )
     record.add_argument(
         "--changing-inputs",
         nargs="+",

@@ -63,8 +63,8 @@ def stealable_jobs(stealable_directory):
 
 
 @pytest.fixture(scope="session")
-def team_case():
-    """Generated rows with strata, whose passes two teams of two members count."""
-    case = Case("teams", **create_stealable_case())
+def grid_case():
+    """Generated rows with strata, whose passes two row groups of two members count."""
+    case = Case("grids", **create_stealable_case())
     fingerprint = compute_fingerprints([case])[case.name]
-    return replace(case, fingerprint=fingerprint, parameters={"team_size": 2, "speculation": True})
+    return replace(case, fingerprint=fingerprint, parameters={"row_group_width": 2, "speculation": True})

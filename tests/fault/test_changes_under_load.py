@@ -1,4 +1,4 @@
-"""Files and workers change under load, while jobs guess and form teams."""
+"""Files and workers change under load, while jobs guess and form row groups."""
 
 import contextlib
 import random
@@ -13,7 +13,7 @@ from promise_check.history import read_events
 from promise_check.load import audit_jobs
 from promise_check.revision_preparation import prepare_revisions
 from promise_check.revisions import ChangingInput
-from promise_check.workload import create_team_cases, load_cases
+from promise_check.workload import create_grid_cases, load_cases
 from s3_servers import BUCKET, REQUESTS_PER_READ, run_minio
 from test_random_faults import FIRST_SEED, WORKER_COUNT, create_faults
 
@@ -81,8 +81,8 @@ def test_promises_hold_while_files_and_workers_change(
         nodes = cluster.add_nodes(WORKER_COUNT, "--data-directory", tmp_path, "--reduction-radix", 3 + seed % 3)
         cases = load_cases(workload_directory)
         cluster.load.random.seed(seed)
-        team_cases = create_team_cases({name: cases[name] for name in CASE_NAMES})
-        cluster.load.start_submitters(3, team_cases.values(), WORKER_COUNT)
+        grid_cases = create_grid_cases({name: cases[name] for name in CASE_NAMES})
+        cluster.load.start_submitters(3, grid_cases.values(), WORKER_COUNT)
         for _ in range(3):
             parent = f"s3://{BUCKET}" if input_kind == "s3" else tmp_path
             changing_input = ChangingInput(revision_directory, parent, input_kind == "local", variables)

@@ -38,9 +38,9 @@ def job(tmp_path, stealable_jobs, stealable_directory):
     return replace(stealable_jobs["pass"], case=replace(case, faulty_file=FAULTY_FILE))
 
 
-@pytest.mark.parametrize("team_size", [1, WORKER_COUNT], ids=["stealing", "team"])
-def test_shared_rows_crash_at_most_three_workers(tmp_path, job, file_faults, team_size):
-    job = replace(job, case=replace(job.case, parameters={"team_size": team_size}))
+@pytest.mark.parametrize("row_group_width", [1, 2], ids=["stealing", "row_group"])
+def test_shared_rows_crash_at_most_three_workers(tmp_path, job, file_faults, row_group_width):
+    job = replace(job, case=replace(job.case, parameters={"row_group_width": row_group_width}))
     with FaultCluster(tmp_path, "proxy", failure_timeout=3) as cluster, contextlib.ExitStack() as blocked_reads:
         nodes = cluster.add_nodes(WORKER_COUNT, "--reduction-radix", WORKER_COUNT, launcher=file_faults.launcher)
         holder_address = max(node.address for node in nodes)
@@ -50,7 +50,7 @@ def test_shared_rows_crash_at_most_three_workers(tmp_path, job, file_faults, tea
             with lock:
                 is_start = frame.get_body_field() == START and frame.get_step_index() == job.step_index
                 if is_start and not pass_event.is_set():
-                    if team_size == 1:
+                    if row_group_width == 1:
                         blocked_reads.enter_context(file_faults.enable_fault("blocked_read", f"*/{FAULTY_FILE}"))
                     cluster.enter_context(file_faults.enable_fault("crash_on_read", f"*/{FAULTY_FILE}"))
                     pass_event.set()
@@ -60,7 +60,7 @@ def test_shared_rows_crash_at_most_three_workers(tmp_path, job, file_faults, tea
         with intercept_frames(cluster, observe_frame):
             submitted_job = submit_stealable_job(cluster, job, nodes[0])
             wait_until(pass_event.is_set)
-            if team_size == 1:
+            if row_group_width == 1:
                 wait_until(lambda: any(map(is_grant, replies)) and len({reply.receiver for reply in replies}) >= 3)
         blocked_reads.close()
 
@@ -89,8 +89,8 @@ def test_shared_rows_crash_at_most_three_workers(tmp_path, job, file_faults, tea
         ),
     ],
 )
-def test_rows_of_team_crash_only_two_workers(tmp_path, job, file_faults, second_crash_time, failure_timeout):
-    job = replace(job, case=replace(job.case, parameters={"team_size": WORKER_COUNT}))
+def test_rows_of_row_group_crash_only_two_workers(tmp_path, job, file_faults, second_crash_time, failure_timeout):
+    job = replace(job, case=replace(job.case, parameters={"row_group_width": 2}))
     faults = [FileFaults(file_faults.library_path, tmp_path / f"faults{index}") for index in range(WORKER_COUNT)]
     with FaultCluster(tmp_path, "proxy", failure_timeout=failure_timeout) as cluster:
         nodes = [
@@ -135,6 +135,22 @@ def test_rows_of_team_crash_only_two_workers(tmp_path, job, file_faults, second_
         for node in nodes:
             node.is_started = False
     assert count_crashes() == 2
+
+
+def test_file_crashes_at_most_three_workers_of_a_wide_row_group(tmp_path, job, file_faults):
+    """The file's member reads it before any holder does, and after its crash each member counts its own rows."""
+    with Deployment(tmp_path) as deployment:
+        workers = start_workers(deployment, file_faults)
+        document = {key: value for key, value in job.case.job.items() if key != "manifest"}
+        document = replace_input(
+            document, inventory=workers[0].request_document("/v1/inventories", {"job": document})["digest"]
+        )
+        with file_faults.enable_fault("crash_on_read", f"*/{FAULTY_FILE}"):
+            job_path = workers[0].submit_job(
+                document, worker_count=WORKER_COUNT, parameters={"row_group_width": WORKER_COUNT}
+            )
+            wait_for_outcome_or_loss(deployment, workers, job_path)
+        assert count_live_workers(workers) >= WORKER_COUNT - 3
 
 
 def start_workers(deployment, file_faults):

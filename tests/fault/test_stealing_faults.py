@@ -1,4 +1,4 @@
-"""Faults hit a thief, a victim, a teammate, or their messages. FaultCluster checks policies and fingerprints."""
+"""Faults hit a thief, a victim, a holder, or their messages. FaultCluster checks policies and fingerprints."""
 
 import contextlib
 import functools
@@ -83,7 +83,7 @@ def suspend_steal(cluster, job, file_faults):
     return suspend_first_frame(cluster, is_selected, start_job)
 
 
-def suspend_team(cluster, case):
+def suspend_row_group(cluster, case):
     def is_selected(frame):
         if frame.get_body_field() != PARTIAL or not frame.payload:
             return False
@@ -93,12 +93,12 @@ def suspend_team(cluster, case):
     return suspend_first_frame(cluster, is_selected, lambda: cluster.submit_job(case))
 
 
-@pytest.fixture(params=["freezing", "pass", "team"])
+@pytest.fixture(params=["freezing", "pass", "row_group"])
 def suspend_point(request, file_faults):
     """Returns a function that starts a job on a cluster, and returns the context that blocks and yields its frame."""
-    if request.param == "team":
-        case = request.getfixturevalue("team_case")
-        return lambda cluster: suspend_team(cluster, case)
+    if request.param == "row_group":
+        case = request.getfixturevalue("grid_case")
+        return lambda cluster: suspend_row_group(cluster, case)
     job = request.getfixturevalue("stealable_jobs")[request.param]
     return lambda cluster: suspend_steal(cluster, job, file_faults)
 
@@ -114,7 +114,7 @@ def test_result_is_exact_after_fault_of_either_member(tmp_path, suspend_point, r
         cluster.wait_for_epoch_after(frame.get_epoch())
 
 
-@pytest.mark.parametrize("suspend_point", ["freezing", "team"], indirect=True)
+@pytest.mark.parametrize("suspend_point", ["freezing", "row_group"], indirect=True)
 def test_frame_is_suspended_after_first_poll_times_out(tmp_path, suspend_point):
     with FaultCluster(tmp_path, "proxy") as cluster:
         worker_counts = []
@@ -138,14 +138,14 @@ def test_each_task_counts_once(tmp_path, suspend_point, change_frame):
         change_frame(frame)
 
 
-@pytest.mark.parametrize("team_size", [3, 5])
-def test_teams_send_fewer_sums_for_the_same_result(tmp_path, team_case, team_size):
+@pytest.mark.parametrize("row_group_width", [3, 5])
+def test_row_groups_send_fewer_bytes_for_the_same_result(tmp_path, grid_case, row_group_width):
     with FaultCluster(tmp_path, "proxy") as cluster:
-        partial_counts = []
+        partial_sizes = []
         cluster.add_nodes(5)
-        for size in (1, team_size):
+        for size in (1, row_group_width):
             frames = []
             with intercept_frames(cluster, frames.append):
-                cluster.run_job(replace(team_case, parameters={"team_size": size, "speculation": False}))
-            partial_counts.append(sum(frame.get_body_field() == PARTIAL for frame in frames))
-        assert partial_counts[1] < partial_counts[0]
+                cluster.run_job(replace(grid_case, parameters={"row_group_width": size, "speculation": False}))
+            partial_sizes.append(sum(len(frame.payload) for frame in frames if frame.get_body_field() == PARTIAL))
+        assert partial_sizes[1] < partial_sizes[0]

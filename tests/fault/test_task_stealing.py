@@ -34,8 +34,8 @@ def test_steals_rows_of_shared_files(tmp_path, stealable_jobs, file_faults):
         assert_tasks_are_stolen(cluster, stealable_jobs["pass"], block_reads, file_faults.launcher)
 
 
-def test_steals_generated_rows(tmp_path, team_case):
-    """A member learns of the pass only after its teammate has finished its own tasks and asked for more."""
+def test_steals_generated_rows(tmp_path, grid_case):
+    """A member learns of the pass only after the other holder of its row group has finished its own tasks and asked for more."""
     with FaultCluster(tmp_path, "proxy", failure_timeout="30s") as cluster:
         root, thief, _, victim = sorted(cluster.add_nodes(4), key=lambda node: node.address)
         request_event, delivery_event = threading.Event(), threading.Event()
@@ -55,7 +55,7 @@ def test_steals_generated_rows(tmp_path, team_case):
 
         frames = []
         with intercept_frames(cluster, delay_pass), intercept_frames(cluster, frames.append):
-            cluster.wait_for_outcome(cluster.submit_job(team_case))
+            cluster.wait_for_outcome(cluster.submit_job(grid_case))
         step_index = int(re.search(r"step_index=(\d+) begins: phase=level 0", root.read_log())[1])
         assert any(f.sender == victim.address and f.get_step_index() == step_index and is_grant(f) for f in frames)
 

@@ -194,6 +194,10 @@ void SimulatedWorker::perform_action(const PrepareStep& action) {
   load_end_time_ = std::min(load_end_time_, cluster_.now + cluster_.options.load_seconds);
   state_ = ModelJob::compute_state(action.decisions);
   PreparedStep step = cluster_.options.job.prepare_step(action.decisions);
+  const uint32_t width = step.layout.tiles.empty() || !step.layout.tiles[0].column_group
+                             ? 1
+                             : std::max(1U, cluster_.options.job.row_group_width);
+  step.layout.holder_setup_seconds = (width - 1) * step.layout.shard_setup_cost * cluster_.options.tile_seconds;
   step.stored_groups = find_stored_groups();
   layouts_[action.token.step_index] = step.layout;
   schedule_reply(

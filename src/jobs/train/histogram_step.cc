@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "input/dataset.h"
 #include "jobs/train/fingerprint_entries.h"
 #include "model/job.h"
 
@@ -48,6 +49,11 @@ HistogramStep::HistogramStep(HistogramStepInput input)
 StepLayout HistogramStep::create_layout() const {
   StepLayout layout{input_.phase, std::vector<TileLayout>(tiles_.size()), input_.progress.begin, input_.progress.end};
   layout.shard_setup_cost = estimate_shard_setup_cost(*input_.tree, input_.columns.size(), tiles_.size());
+  constexpr double kSecondsPerSharedRow = 15e-9;
+  const ClusterShape& cluster = context_.cluster;
+  const uint64_t member_rows = input_.source.count_rows({0, context_.dataset->get_row_count()}) / cluster.worker_count;
+  layout.holder_setup_seconds =
+      kSecondsPerSharedRow * static_cast<double>(member_rows * (cluster.row_group_width - 1)) / cluster.thread_count;
   std::ranges::transform(tiles_, layout.tiles.begin(), &HistogramTile::layout);
   return layout;
 }

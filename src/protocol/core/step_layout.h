@@ -38,6 +38,8 @@ struct StepLayout {
   double progress_end = 0;
   // The time to prepare another member's shard, in units of counting one tile of that shard.
   double shard_setup_cost = 4;
+  // The estimated time for which a holder prepares the other shards of its row group.
+  double holder_setup_seconds = 0;
 };
 
 struct TileTask {

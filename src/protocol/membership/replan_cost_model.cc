@@ -6,6 +6,8 @@
 namespace exactsplit {
 namespace {
 
+// Longer tasks and more shards to prepare make an epoch cost about this part of a holder's setup.
+constexpr double kRepeatedSetupShare = 1.0 / 4;
 // While a member is slow its peers steal its tasks, so the job loses at most about this part of that time.
 constexpr double kLostShareOfLag = 0.5;
 constexpr double kMinDurationPerCost = 4;
@@ -15,6 +17,7 @@ constexpr Seconds kMaxDrainDelay = 8;
 }  // namespace
 
 void ReplanCostModel::begin_step(const StepLayout& layout, double step_fraction, Seconds now) {
+  holder_setup_seconds_ = layout.holder_setup_seconds;
   progress_begin_ = layout.progress_begin;
   progress_end_ = layout.progress_end;
   initial_step_fraction_ = step_fraction;
@@ -33,7 +36,7 @@ void ReplanCostModel::record_progress(double step_fraction, Seconds now) {
 }
 
 Seconds ReplanCostModel::get_epoch_cost(const Timeouts& timeouts, size_t member_count) const {
-  return timeouts.get_replanning_time(member_count);
+  return timeouts.get_replanning_time(member_count) + kRepeatedSetupShare * holder_setup_seconds_;
 }
 
 Seconds ReplanCostModel::get_min_epoch_duration(const Timeouts& timeouts, size_t member_count) const {

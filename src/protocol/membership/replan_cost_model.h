@@ -35,6 +35,7 @@ class ReplanCostModel {
   [[nodiscard]] bool is_worthwhile(Change change, const Timeouts& timeouts, size_t member_count) const;
 
  private:
+  Seconds holder_setup_seconds_ = 0;
   double progress_begin_ = 0;
   double progress_end_ = 0;
   double initial_step_fraction_ = 0;

@@ -28,7 +28,8 @@ void summarize_columns(const JobRecord& record, const Job& job, const Dataset& d
   // Freezing leaves the blocks with the members of their rows, and a holder would parse all columns of a CSV file.
   const bool has_csv_file =
       std::ranges::any_of(dataset.get_inventory().files, [](const InputFile& file) { return file.csv.has_value(); });
-  if ((!summary.cites_manifest() || has_csv_file) && summary.requested_row_group_width() == 0) return;
+  const bool is_by_rows = has_csv_file || !(summary.cites_manifest() || traits.moves_blocks);
+  if (is_by_rows && summary.requested_row_group_width() == 0) return;
   std::string& group_sizes = *summary.mutable_column_groups();
   for (const JobColumn& column : job.columns) {
     const size_t group = dataset.get_column_group(column.name) % kMaxColumnGroupCount;

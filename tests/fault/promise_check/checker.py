@@ -241,7 +241,7 @@ def summarize_reports(jobs):
         if not (report := job.list_reports()[0]):  # A cancellation completed a committed `apply` job.
             continue
         parameters = job.expected["submission"].get("parameters", {})
-        job_counts["teams"] += parameters.get("team_size", 1) > 1 and report["worker_count"] > 1
+        job_counts["grids"] += parameters.get("row_group_width", 1) > 1 and report["worker_count"] > 1
         job_counts["changed_files"] += job.expected["case"].startswith("revision_")
         for keyword in PLAN_REASONS:
             job_counts[keyword] += any(keyword in plan["reason"] for plan in report["plans"] if plan["epoch"] > 1)

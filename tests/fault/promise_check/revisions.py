@@ -64,5 +64,5 @@ class ChangingInput:
             if self.files.get(file_name) != files.get(file_name):
                 self.write_file(file_name, files.get(file_name))
         self.files = files
-        parameters = {"speculation": generator.random() < 0.5, "team_size": generator.choice([1, 1, 2, 3])}
+        parameters = {"speculation": generator.random() < 0.5, "row_group_width": generator.choice([1, 1, 2, 3])}
         return Case(f"revision_{name}", **members, parameters=parameters).replace_input(paths=[self.cited_path])

@@ -4,7 +4,7 @@ import json
 from dataclasses import dataclass, field, replace
 
 INDEX_NAME = "cases.json"
-TEAM_SIZES = (2, 3, 8)
+ROW_GROUP_WIDTHS = (2, 3, 8)
 
 
 @dataclass(frozen=True)
@@ -37,12 +37,12 @@ def load_cases(directory, is_local=False):
     return cases
 
 
-def create_team_cases(cases):
-    """Returns a copy of each case for each of TEAM_SIZES, by name."""
+def create_grid_cases(cases):
+    """Returns a copy of each case for each of ROW_GROUP_WIDTHS, by name."""
     copies = (
-        replace(case, name=f"{name}_in_teams_of_{size}", parameters=(case.parameters or {}) | {"team_size": size})
+        replace(case, name=f"{name}_at_width_{size}", parameters=(case.parameters or {}) | {"row_group_width": size})
         for name, case in cases.items()
-        for size in TEAM_SIZES
+        for size in ROW_GROUP_WIDTHS
     )
     return {case.name: case for case in copies}
 

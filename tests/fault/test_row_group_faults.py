@@ -1,4 +1,4 @@
-"""Faults hit teams with little memory and runner-ups. FaultCluster checks every promise."""
+"""Faults hit row groups with little memory and runner-ups. FaultCluster checks every promise."""
 
 import json
 import signal
@@ -21,27 +21,27 @@ def runner_up_case(tmp_path_factory):
     job_path = tmp_path_factory.mktemp("runner_ups") / "job.json"
     job_path.write_text(json.dumps(job))
     policy = run_on_one_worker(job_path)
-    fingerprint = compute_fingerprints([Case("teams", job, policy)])["teams"]
-    return Case("teams", job, policy, fingerprint=fingerprint, parameters={"team_size": 3, "speculation": True})
+    fingerprint = compute_fingerprints([Case("grids", job, policy)])["grids"]
+    return Case("grids", job, policy, fingerprint=fingerprint, parameters={"row_group_width": 3, "speculation": True})
 
 
-def add_team_nodes(cluster):
+def add_grid_nodes(cluster):
     cluster.memory_limit = "96MiB"
     return cluster.add_nodes(6, "--reduction-radix", 3)
 
 
 @pytest.mark.parametrize("inject_fault", NODE_FAULTS)
 @pytest.mark.parametrize("point", POINTS)
-def test_result_is_exact_after_teammate_fails(tmp_path, runner_up_case, point, inject_fault):
+def test_result_is_exact_after_holder_fails(tmp_path, runner_up_case, point, inject_fault):
     with FaultCluster(tmp_path, "proxy") as cluster:
-        add_team_nodes(cluster)
+        add_grid_nodes(cluster)
         run_job_with_node_fault(cluster, runner_up_case, POINTS[point], "sender", inject_fault)
 
 
 @pytest.mark.parametrize("point", POINTS)
-def test_result_is_exact_after_teammates_restart_in_turn(tmp_path, runner_up_case, point):
+def test_result_is_exact_after_holders_restart_in_turn(tmp_path, runner_up_case, point):
     with FaultCluster(tmp_path, "proxy") as cluster:
-        nodes = add_team_nodes(cluster)
+        nodes = add_grid_nodes(cluster)
         with suspend_job(cluster, runner_up_case, *POINTS[point]) as (job, _):
             for node in nodes[:4]:
                 with stop_nodes([node], signal.SIGTERM):
