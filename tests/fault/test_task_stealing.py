@@ -35,7 +35,7 @@ def test_steals_rows_of_shared_files(tmp_path, stealable_jobs, file_faults):
 
 
 def test_steals_generated_rows(tmp_path, grid_case):
-    """A member learns of the pass only after the other holder of its row group has finished its own tasks and asked for more."""
+    """A member learns of the pass only after another holder has finished its own tasks and asked for more."""
     with FaultCluster(tmp_path, "proxy", failure_timeout="30s") as cluster:
         root, thief, _, victim = sorted(cluster.add_nodes(4), key=lambda node: node.address)
         request_event, delivery_event = threading.Event(), threading.Event()

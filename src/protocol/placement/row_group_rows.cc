@@ -41,8 +41,8 @@ struct ShardHolder {
 
 using ShardHolders = std::map<Slot, ShardHolder>;
 
-// Adds `shards` to `holders`, and moves those that are mostly beyond `tolerance` times the mean load. Returns the
-// greatest load over the mean, or nothing if no holder can read one of the shards.
+// Adds `shards` to `holders`. One with over `tolerance` times the mean load gives up those that are mostly in excess.
+// Returns the greatest load over the mean, or nothing if no holder can read one of the shards.
 std::optional<double> balance_shards(ShardHolders& holders, std::vector<RowRange> shards, double tolerance) {
   const auto values = holders | std::views::values;
   double total_weight = 0;
@@ -54,9 +54,10 @@ std::optional<double> balance_shards(ShardHolders& holders, std::vector<RowRange
   }
   const double mean_load = total_rows / total_weight;
   for (ShardHolder& holder : values) {
+    if (holder.row_count <= tolerance * mean_load * holder.weight) continue;
     for (; !holder.shards.empty(); holder.shards.pop_back()) {
       const auto size = static_cast<double>(holder.shards.back().size());
-      if (holder.row_count - size / 2 <= tolerance * mean_load * holder.weight) break;
+      if (holder.row_count - size / 2 <= mean_load * holder.weight) break;
       holder.row_count -= size;
       shards.push_back(holder.shards.back());
     }
