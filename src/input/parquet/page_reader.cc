@@ -18,6 +18,8 @@ using parquet::ParquetException;
 constexpr uint64_t kTypicalHeaderBytes = 1024;
 // Reading this far past a page fetches the next header with the same system call.
 constexpr uint64_t kReadAheadBytes = 8192;
+// Beside a decompressed page, this much stays in the L2 cache.
+constexpr uint64_t kMaxWholeReadBytes = uint64_t{256} << 10;
 
 parquet::Encoding::type convert_encoding(int32_t code) {
   return static_cast<parquet::Encoding::type>(std::min<int32_t>(code, parquet::Encoding::UNDEFINED));
@@ -129,6 +131,7 @@ void PageReader::release_buffers() {
 void PageReader::fill_buffer(uint64_t size) {
   if (buffered_.size() >= std::min(size, remaining_.size())) return;
   size = std::min(std::max<uint64_t>(size + kReadAheadBytes, reader_.get_efficient_read_size()), remaining_.size());
+  if (needs_all_pages_ && remaining_.size() <= kMaxWholeReadBytes) size = remaining_.size();
   const std::span<char> bytes = stored_bytes_.allocate_span<char>(size, buffered_);
   reader_.read_into(remaining_.begin + buffered_.size(), bytes.subspan(buffered_.size()));
   buffered_ = {bytes.data(), size};

@@ -47,6 +47,9 @@ class PageReader {
   // Returns the part of the chunk that has not been read or skipped.
   [[nodiscard]] Range get_remaining() const { return remaining_; }
 
+  // Declares that all remaining pages will be read, so that a small chunk takes one system call.
+  void expect_all_pages() { needs_all_pages_ = true; }
+
   // Follow each call with one of skip_content or read_content.
   PageHeader read_header();
 
@@ -70,6 +73,7 @@ class PageReader {
   const ParquetChunk& chunk_;
   Range remaining_;
   ByteView buffered_;  // A prefix of `remaining_`.
+  bool needs_all_pages_ = false;
   PooledBuffer stored_bytes_;
   PooledBuffer uncompressed_bytes_;
 };

@@ -45,6 +45,7 @@ class ChunkReader {
       content = find_extent(start.offset);
     }
     PageReader pages(file_.reader, chunk, start.offset, content);
+    if (rows.size() == row_count) pages.expect_all_pages();
     size_t page_count = 0;
     for (Range page_rows{0, start.first_row}; page_rows.end < rows.end;) {
       const Range bytes = pages.get_remaining();
