@@ -34,7 +34,8 @@ HWY_INLINE hn::Vec<Tag> compress_lanes([[maybe_unused]] Tag tag, hn::Vec<Tag> ve
       }
       return shuffles;
     }();
-    return hn::TableLookupBytes(vector, hn::Load(tag, kShuffles[bits].data()));
+    return hn::TableLookupBytes(vector,
+                                hn::BitCast(tag, hn::Load(hn::RebindToUnsigned<Tag>(), kShuffles[bits].data())));
   }
 #endif
   return hn::CompressBits(vector, reinterpret_cast<const uint8_t*>(&bits));

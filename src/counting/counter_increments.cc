@@ -26,46 +26,92 @@ constexpr size_t kMaxBatchSize = 2 * kChunkRowCount;
 constexpr size_t kGroupSize = 32;
 constexpr size_t kMinPrefetchingGroupCount = 4;
 
-template <typename Tag, typename Value>
-HWY_INLINE hn::Vec<Tag> load_promoted(Tag tag, const Value* values) {
-  if constexpr (sizeof(Value) == sizeof(hn::TFromD<Tag>)) {
-    return hn::LoadU(tag, values);
-  } else {
-    return hn::PromoteTo(tag, hn::LoadU(hn::Rebind<Value, Tag>(), values));
-  }
-}
+// The following functions append the index of each row's counter, counted from the table with the offset 1. With
+// kSkipsRows they omit the skipped bin and listed rows. Those with vectors take whole groups of rows.
 
-// Appends the index of each row's counter, from the run's base table. With kSkipsRows it omits the skipped bin and
-// listed rows.
-template <bool kSkipsRows, typename Index, typename Offset>
-HWY_INLINE Index* append_indices(std::span<const uint16_t> bins, const Offset* offsets, uint32_t stride,
-                                 uint32_t skipped_bin, Index* end) {
-  const std::conditional_t<kSkipsRows, CompressTag<Index>, hn::CappedTag<Index, kGroupSize>> tag;
-  size_t row = 0;
-  for (; row + kGroupSize <= bins.size(); row += kGroupSize) {
-    HWY_UNROLL(4)
-    for (size_t lane = 0; lane < kGroupSize; lane += hn::Lanes(tag)) {
-      const auto table_vector = load_promoted(tag, offsets + row + lane);
-      const auto bin_vector = load_promoted(tag, &bins[row + lane]);
-      const auto indices = hn::MulAdd(table_vector, hn::Set(tag, static_cast<Index>(stride)), bin_vector);
-      if constexpr (kSkipsRows) {
-        // With 16-bit indices no bin is UINT16_MAX, to which kNoFrequentBin is truncated.
-        const auto is_skipped = hn::Or(hn::Eq(bin_vector, hn::Set(tag, static_cast<Index>(skipped_bin))),
-                                       hn::Eq(table_vector, hn::Zero(tag)));
-        const uint64_t bits = hn::BitsFromMask(tag, is_skipped) ^ ((uint64_t{1} << hn::Lanes(tag)) - 1);
-        hn::StoreU(compress_lanes(tag, indices, bits), tag, end);
-        end += hwy::PopCount(bits);
-      } else {
-        hn::StoreU(indices, tag, end);
-        end += hn::Lanes(tag);
-      }
-    }
-  }
-  for (; row < bins.size(); ++row) {
-    *end = offsets[row] * stride + bins[row];
+template <typename Index, typename Offset>
+HWY_INLINE Index* append_row_indices(std::span<const uint16_t> bins, const Offset* offsets, uint32_t stride,
+                                     uint32_t skipped_bin, Index* end) {
+  for (size_t row = 0; row < bins.size(); ++row) {
+    *end = (offsets[row] - 1) * stride + bins[row];
     end += size_t{bins[row] != skipped_bin} & size_t{offsets[row] != 0};
   }
   return end;
+}
+
+#if HWY_TARGET != HWY_SCALAR
+// Returns each offset minus 1, or -1 for a row that is omitted. No bin equals the truncated kNoFrequentBin.
+template <bool kSkipsRows, typename Tag, typename Offset>
+HWY_INLINE hn::Vec<Tag> load_tables(Tag tag, const Offset* offsets, hn::Vec<Tag> bins, uint32_t skipped_bin) {
+  const auto offset_vector = hn::LoadU(hn::Rebind<Offset, Tag>(), offsets);
+  auto tables = hn::Set(tag, -1);
+  if constexpr (sizeof(Offset) == 1) {
+    tables = hn::Add(tables, hn::PromoteTo(tag, offset_vector));
+  } else {
+    tables = hn::Add(tables, hn::BitCast(tag, offset_vector));
+  }
+  if constexpr (!kSkipsRows) return tables;
+  return hn::Or(tables, hn::VecFromMask(tag, hn::Eq(bins, hn::Set(tag, static_cast<int16_t>(skipped_bin)))));
+}
+
+// Appends the `indices` whose lanes of `signs` are not negative.
+template <bool kSkipsRows, typename Tag, typename Index>
+HWY_INLINE Index* append_vector(Tag tag, hn::Vec<Tag> indices, hn::Vec<Tag> signs, Index* end) {
+  auto* const output = reinterpret_cast<hn::TFromD<Tag>*>(end);
+  if constexpr (!kSkipsRows) {
+    hn::StoreU(indices, tag, output);
+    return end + hn::Lanes(tag);
+  }
+  const auto is_counted = hn::Gt(signs, hn::Set(tag, -1));
+  if constexpr (sizeof(Index) == 2 && hn::MaxLanes(Tag()) == 8) {
+    hn::StoreU(compress_lanes(tag, indices, hn::BitsFromMask(tag, is_counted)), tag, output);
+  } else {
+    hn::StoreU(hn::Compress(indices, is_counted), tag, output);
+  }
+  return end + hn::CountTrue(tag, is_counted);
+}
+
+// Bins, offsets and `stride` are less than 2^15. The order of the indices is not that of the rows.
+template <bool kSkipsRows, typename Index, typename Offset>
+HWY_INLINE Index* append_group_indices(std::span<const uint16_t> bins, const Offset* offsets, uint32_t stride,
+                                       uint32_t skipped_bin, Index* end) {
+  const std::conditional_t<kSkipsRows && sizeof(Index) == 2, CompressTag<int16_t>, hn::CappedTag<int16_t, kGroupSize>>
+      tag;
+  const hn::RepartitionToWide<decltype(tag)> word_tag;
+  for (size_t row = 0; row < bins.size(); row += kGroupSize) {
+    HWY_UNROLL(4)
+    for (size_t lane = 0; lane < kGroupSize; lane += hn::Lanes(tag)) {
+      const auto bin_vector = hn::LoadU(tag, reinterpret_cast<const int16_t*>(&bins[row + lane]));
+      const auto tables = load_tables<kSkipsRows>(tag, offsets + row + lane, bin_vector, skipped_bin);
+      if constexpr (sizeof(Index) == 2) {
+        end = append_vector<kSkipsRows>(tag, hn::MulAdd(tables, hn::Set(tag, stride), bin_vector), tables, end);
+      } else {
+        // One instruction computes bin * 1 + table * stride, which is negative for the table -1.
+        const auto factors = hn::BitCast(tag, hn::Set(word_tag, stride << 16 | 1));
+        const auto lower = hn::WidenMulPairwiseAdd(word_tag, hn::InterleaveLower(tag, bin_vector, tables), factors);
+        const auto upper = hn::WidenMulPairwiseAdd(word_tag, hn::InterleaveUpper(tag, bin_vector, tables), factors);
+        end = append_vector<kSkipsRows>(word_tag, lower, lower, end);
+        end = append_vector<kSkipsRows>(word_tag, upper, upper, end);
+      }
+    }
+  }
+  return end;
+}
+#endif
+
+template <typename Index, typename Offset>
+HWY_INLINE Index* append_indices(std::span<const uint16_t> bins, const Offset* offsets, const CounterTables& tables,
+                                 Index* end) {
+  size_t row = 0;
+#if HWY_TARGET != HWY_SCALAR
+  if (tables.stride <= INT16_MAX && tables.run->max_offset <= INT16_MAX) {
+    row = hwy::RoundDownTo(bins.size(), kGroupSize);
+    end = tables.skipped_bin != kNoFrequentBin || tables.run->has_listed_rows
+              ? append_group_indices<true>(bins.first(row), offsets, tables.stride, tables.skipped_bin, end)
+              : append_group_indices<false>(bins.first(row), offsets, tables.stride, tables.skipped_bin, end);
+  }
+#endif
+  return append_row_indices(bins.subspan(row), offsets + row, tables.stride, tables.skipped_bin, end);
 }
 
 // Returns whether the counter wrapped. Compilers would add an instruction for the address.
@@ -86,7 +132,7 @@ template <typename Counter, typename Index>
 HWY_NOINLINE void increment_indices(std::span<const Index> indices, std::span<const std::byte> next_offsets,
                                     CounterTables& tables) {
   constexpr size_t kIndexBits = 8 * sizeof(Index);
-  const uint32_t base = tables.run->base_index * tables.stride;
+  const uint32_t base = (tables.run->base_index + 1) * tables.stride;
   Counter* const counters = std::get<Counter*>(tables.counters) + base;
   uint32_t* overflow_end = tables.overflow_end;
   const auto increment_index = [&](size_t index) __attribute__((always_inline)) {
@@ -124,10 +170,7 @@ void count_batch(std::span<const uint16_t> bins, CounterTables& tables) {
   HWY_ALIGN std::array<Index, kMaxBatchSize + kGroupSize> buffer;
   const TableRun& run = *tables.run;
   const Offset* const offsets = std::get<const Offset*>(run.offsets) + (tables.position - run.positions.begin);
-  const Index* const end = tables.skipped_bin != kNoFrequentBin || run.has_listed_rows
-                               ? append_indices<true>(bins, offsets, tables.stride, tables.skipped_bin, buffer.data())
-                               : append_indices<false>(bins, offsets, tables.stride, kNoFrequentBin, buffer.data());
-  const std::span<const Index> indices(buffer.data(), end);
+  const std::span<const Index> indices(buffer.data(), append_indices(bins, offsets, tables, buffer.data()));
   const auto next_offsets = std::as_bytes(std::span(offsets + kMaxBatchSize, bins.size()));
   if (std::holds_alternative<uint8_t*>(tables.counters))
     return increment_indices<uint8_t>(indices, next_offsets, tables);
@@ -141,7 +184,7 @@ void increment_counters(std::span<const uint16_t> bins, CounterTables& tables) {
     const size_t count = std::min({bins.size(), kMaxBatchSize, run.positions.end - tables.position});
     if (std::holds_alternative<const uint16_t*>(run.offsets)) {
       count_batch<uint32_t, uint16_t>(bins.first(count), tables);
-    } else if ((run.max_offset + 1) * tables.stride > UINT16_MAX) {
+    } else if (run.max_offset * tables.stride > UINT16_MAX) {
       count_batch<uint32_t, uint8_t>(bins.first(count), tables);
     } else {
       count_batch<uint16_t, uint8_t>(bins.first(count), tables);

@@ -24,7 +24,8 @@ constexpr uint32_t kMaxBinCount = 4097;
 struct ShardOptions {
   uint32_t node_count = 1;
   uint32_t counted_percent = 100;
-  bool is_sorted = true;  // By treatment within each stripe.
+  bool is_sorted = true;   // By treatment within each stripe.
+  size_t shard_count = 1;  // A task adds this many copies, whose segments together exceed the caches if they are many.
 };
 
 struct ColumnOptions {
@@ -52,8 +53,10 @@ struct Shard {
     for (uint32_t index = 0; index < options.node_count; ++index) histogram_indices.push_back(index);
     histogram_indices.push_back(kUncountedNode);
     input = {classes, row_nodes, histogram_indices, {}, kClassCount};
-    table_indices = assign_tables(count_segment_rows(input, options.node_count), kClassCount,
-                                  HistogramShape{1, kMaxBinCount}.get_stride(), kMaxCounterBytes);
+    std::vector<uint64_t> row_counts = count_segment_rows(input, options.node_count);
+    for (uint64_t& row_count : row_counts) row_count *= options.shard_count;
+    table_indices =
+        assign_tables(row_counts, kClassCount, HistogramShape{1, kMaxBinCount}.get_stride(), kMaxCounterBytes);
     input.table_indices = table_indices;
     for (const ColumnOptions& column : kColumnOptions | std::views::reverse) {
       for (uint16_t& bin : bins)
@@ -80,14 +83,13 @@ struct Shard {
   std::deque<PackedColumn> columns;
 };
 
-// An item is a cell, counted or not. The time includes unpacking, selection and encoding. Each task adds `shard_count`
-// copies of the shard, whose segments together exceed the caches if they are many.
-void measure_counting(benchmark::State& state, const ShardOptions& options, size_t shard_count) {
+// An item is a cell, counted or not. The time includes unpacking, selection and encoding.
+void measure_counting(benchmark::State& state, const ShardOptions& options) {
   const Shard shard(options);
   std::vector<RowSegments> shard_segments;
-  while (shard_segments.size() < shard_count) shard_segments.push_back(build_segments(shard.input));
+  while (shard_segments.size() < options.shard_count) shard_segments.push_back(build_segments(shard.input));
   const HardwareLimit limit{options.counted_percent / 100.0, shard.get_bytes_per_bin(), "1 increment a counted cell"};
-  run_against_limit(state, shard_count * kColumnCount * kRowCount, limit, [&] {
+  run_against_limit(state, options.shard_count * kColumnCount * kRowCount, limit, [&] {
     for (size_t column = 0; column < kColumnCount; ++column) {
       TileCounter counter(std::array{shard.bin_counts[column]}, kMaxCounterBytes, CountCode::kRice);
       for (const RowSegments& segments : shard_segments) {
@@ -155,10 +157,11 @@ void measure_column_sums(benchmark::State& state) {
                                                         {"root_file_order", {1, 100, false}},
                                                         {"32_leaves_file_order", {32, 100, false}}};
   for (const auto& [name, options] : cases) {
-    register_for_targets("count/" + name, [options](benchmark::State& state) { measure_counting(state, options, 1); });
+    register_for_targets("count/" + name, [options](benchmark::State& state) { measure_counting(state, options); });
     register_for_targets("segments/" + name, [options](benchmark::State& state) { measure_segments(state, options); });
   }
-  register_for_targets("count/32_leaves_40_shards", [](benchmark::State& state) { measure_counting(state, {32}, 40); });
+  register_for_targets("count/32_leaves_40_shards",
+                       [](benchmark::State& state) { measure_counting(state, {32, 100, true, 40}); });
   register_for_targets("pack", measure_packing);
   register_for_targets("fingerprint/row_sums", measure_fingerprint);
   register_for_targets("fingerprint/column_sums", measure_column_sums);
