@@ -107,7 +107,7 @@ bool BlockIndex::mark_used(BlockUsage& usage, const SegmentPointer& segment) {
 bool BlockIndex::is_evictable(const Segment& segment, const BlockUsage* requester) const {
   if (!segment.is_own || segment.user_count != 0) return false;
   return segment.is_stale || std::ranges::none_of(running_jobs_, [&](const BlockUsage* usage) {
-           return !(usage == requester && usage->replaces_unused_blocks) && shares_stripe(segment, *usage);
+           return !(usage == requester && usage->is_preparation) && shares_stripe(segment, *usage);
          });
 }
 

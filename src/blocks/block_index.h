@@ -15,9 +15,10 @@
 namespace exactsplit {
 
 struct Segment {
-  std::filesystem::path path;  // This and the next two are constant.
+  std::filesystem::path path;  // This and the next three are constant.
   InputLabel label;
   bool is_own = true;  // Another worker's segment is neither charged nor evicted.
+  size_t writer_index = 0;
 
   uint64_t size_bytes = 0;
   uint32_t block_count = 0;
@@ -37,8 +38,8 @@ struct BlockLocation {
 
 // What one running job has used.
 struct BlockUsage {
-  // Whether the job may evict unused segments of its own stripes, such as those with earlier edges.
-  bool replaces_unused_blocks = false;
+  // A preparation may evict unused segments of its own stripes, such as those with earlier edges.
+  bool is_preparation = false;
   std::unordered_set<uint64_t> stripes;
   std::unordered_set<SegmentPointer> segments;
   std::optional<uint64_t> full_generation;  // When the job last found nothing to evict.

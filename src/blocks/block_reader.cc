@@ -9,6 +9,7 @@ namespace {
 constexpr std::chrono::seconds kReadTimeout{10};
 // A younger prefetch is probably about to be used, so replacing it would read its block twice.
 constexpr std::chrono::seconds kPrefetchLifetime{2};
+constexpr int64_t kAdviceCountPerMiss = 512;
 constexpr size_t kMaxWaitingCount = 4096;
 
 }  // namespace
@@ -36,6 +37,7 @@ SharedBuffer BlockReader::read_block(const BlockLocation& location, IoMode mode,
     Buffer content = cache.allocate_buffer(location.entry.size);
     if (read_cached_block(location.segment->path, location.entry, content))
       return std::make_shared<const Buffer>(std::move(content));
+    advice_count_ = kAdviceCountPerMiss;
   }
   if (!result.valid()) result = start_read(location, mode, cache);
   lock.lock();
@@ -50,6 +52,7 @@ SharedBuffer BlockReader::read_block(const BlockLocation& location, IoMode mode,
 void BlockReader::prefetch_block(const BlockLocation& location, IoMode mode, JobCache& cache) {
   if (is_stalled()) return;
   if (mode == IoMode::kBuffered) {
+    if (--advice_count_ < 0) return;
     std::ignore = threads_.try_submit_task([location] { advise_block_read(location.segment->path, location.entry); });
     return;
   }

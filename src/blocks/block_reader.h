@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <future>
@@ -53,6 +54,7 @@ class BlockReader {
   PrefetchList started_prefetches_;
   std::unordered_map<uint64_t, PrefetchList::iterator> prefetches_by_checksum_;
   uint64_t started_bytes_ = 0;
+  std::atomic<int64_t> advice_count_ = 0;  // Further buffered prefetches that start a read. Renewed by each miss.
   Result stalled_read_;
   IoThreadPool threads_{8};
 };

@@ -24,6 +24,7 @@ constexpr uint64_t kMinSegmentCount = 32;
 constexpr uint64_t kMaxSegmentBytes = 256 * kMebibyte;
 constexpr uint64_t kMaxFileBytes = 1024 * kMebibyte;
 constexpr uint64_t kMaxWriteBytes = 8 * kMebibyte;
+constexpr uint64_t kMinWriterLoadBytes = 4 * kMebibyte;
 constexpr size_t kMaxWriteBlockCount = 512;
 constexpr std::chrono::seconds kWriteRetryDelay{10};
 constexpr std::chrono::seconds kStopTimeout{1};
@@ -112,8 +113,9 @@ std::optional<BlockLocation> BlockStore::find_and_use(BlockUsage& usage, BlockId
   std::optional<BlockLocation> location = index_.find_block(id);
   if (location && BlockIndex::mark_used(usage, location->segment)) {
     location->segment->use_time_ms = get_time_ms();
-    std::ignore = write_thread_.try_submit_task(
-        [segment = location->segment] { ::utimensat(AT_FDCWD, segment->path.c_str(), nullptr, 0); });
+    std::ignore = try_submit_change(*location->segment, [segment = location->segment] {
+      ::utimensat(AT_FDCWD, segment->path.c_str(), nullptr, 0);
+    });
   }
   return location;
 }
@@ -142,21 +144,36 @@ BlockInsertion BlockStore::insert_block(BlockUsage& usage, const BlockKey& key, 
 
 bool BlockStore::queue_write(BlockUsage& usage, TableEntry entry, const SharedBuffer& content,
                              const InputLabel& label) {
-  if (!make_room(&usage, get_charged_size(entry.size) + kSegmentOverheadBytes) ||
-      !write_thread_.try_submit_task([this] { write_next_blocks(); })) {
-    return false;
-  }
-  OpenSegment* open = open_segment(label, entry.size);
+  if (!make_room(&usage, get_charged_size(entry.size) + kSegmentOverheadBytes)) return false;
+  const size_t writer_index = choose_writer();
+  Writer& writer = writers_.at(writer_index);
+  if (!writer.thread.try_submit_task([this, &writer] { write_next_blocks(writer); })) return false;
+  OpenSegment* open = open_segment(writer_index, label, entry.size);
   if (open == nullptr) return false;
   entry.offset = std::exchange(open->end_offset, open->end_offset + pad_block_size(entry.size));
   entry.table_index = open->entry_count++;
   open->segment->use_time_ms = get_time_ms();
   index_.add_block({open->segment, entry});
   BlockIndex::mark_used(usage, open->segment);
-  write_queue_.push_back({{open->segment, entry}, content});
+  // New pages of the page cache cost four times the CPU time of a direct write, which a search must not spend.
+  writer.queue.push_back(
+      {{open->segment, entry}, content, usage.is_preparation ? choose_io_mode(*open->segment) : IoMode::kDirect});
+  writer.queued_bytes += get_charged_size(entry.size);
   unwritten_blocks_[entry.checksum] = content;
   queued_write_bytes_ += get_charged_size(entry.size);
   return true;
+}
+
+// Further writers start only under load, so that small jobs create one file.
+size_t BlockStore::choose_writer() const {
+  const auto get_load = [&](const Writer& writer) {
+    return writer.queued_bytes / std::max(kMinWriterLoadBytes, max_queue_bytes_ / (2 * writers_.size()));
+  };
+  return std::ranges::min_element(writers_, {}, get_load) - writers_.begin();
+}
+
+bool BlockStore::try_submit_change(const Segment& segment, std::function<void()> change) {
+  return writers_.at(segment.writer_index).thread.try_submit_task(std::move(change));
 }
 
 bool BlockStore::accepts_block(uint64_t size_bytes) const {
@@ -164,10 +181,11 @@ bool BlockStore::accepts_block(uint64_t size_bytes) const {
          get_charged_size(size_bytes) + kSegmentOverheadBytes <= options_.disk_bytes;
 }
 
-BlockStore::OpenSegment* BlockStore::open_segment(const InputLabel& label, uint64_t size_bytes) {
+BlockStore::OpenSegment* BlockStore::open_segment(size_t writer_index, const InputLabel& label, uint64_t size_bytes) {
+  auto& open_segments = writers_.at(writer_index).open_segments;
   const uint64_t max_end_offset = std::min(
       max_file_bytes_, kSegmentDataOffset + std::min(options_.disk_bytes / kMinSegmentCount, kMaxSegmentBytes));
-  if (const auto found = open_segments_.find(label.id); found != open_segments_.end()) {
+  if (const auto found = open_segments.find(label.id); found != open_segments.end()) {
     OpenSegment& open = found->second;
     if (open.entry_count < kMaxSegmentBlockCount && open.end_offset + pad_block_size(size_bytes) <= max_end_offset)
       return &open;
@@ -177,27 +195,28 @@ BlockStore::OpenSegment* BlockStore::open_segment(const InputLabel& label, uint6
     return nullptr;
   }
   update_page_cache_share();
-  const auto segment = std::make_shared<Segment>(Segment{directory_.create_segment_path(), label});
+  const auto segment = std::make_shared<Segment>(
+      Segment{.path = directory_.create_segment_path(), .label = label, .writer_index = writer_index});
   index_.add_segment(segment);
-  return &(open_segments_[label.id] = {segment});
+  return &(open_segments[label.id] = {segment});
 }
 
-void BlockStore::write_next_blocks() {
+void BlockStore::write_next_blocks(Writer& writer) {
   std::unique_lock lock(mutex_);
-  if (write_queue_.empty()) return;
-  const SegmentPointer segment = write_queue_.front().location.segment;
+  if (writer.queue.empty()) return;
+  const SegmentPointer segment = writer.queue.front().location.segment;
+  const IoMode mode = writer.queue.front().mode;
   std::vector<TableEntry> entries;
   std::vector<SharedBuffer> contents;
   uint64_t size_bytes = 0;
-  while (!write_queue_.empty() && write_queue_.front().location.segment == segment && size_bytes < kMaxWriteBytes &&
+  while (!writer.queue.empty() && writer.queue.front().location.segment == segment && size_bytes < kMaxWriteBytes &&
          entries.size() < kMaxWriteBlockCount) {
-    entries.push_back(write_queue_.front().location.entry);
-    contents.push_back(std::move(write_queue_.front().content));
+    entries.push_back(writer.queue.front().location.entry);
+    contents.push_back(std::move(writer.queue.front().content));
     size_bytes += get_charged_size(entries.back().size);
-    write_queue_.pop_front();
+    writer.queue.pop_front();
   }
   if (!segment->is_removed) {
-    const IoMode mode = choose_io_mode(*segment);
     lock.unlock();
     std::error_code error;
     if (entries.front().table_index == 0) error = create_segment_file(segment->path, segment->label);
@@ -211,6 +230,7 @@ void BlockStore::write_next_blocks() {
     }
   }
   for (const TableEntry& entry : entries) unwritten_blocks_.erase(entry.checksum);
+  writer.queued_bytes -= size_bytes;
   queued_write_bytes_ -= size_bytes;
   write_finished_.notify_all();
 }
@@ -224,9 +244,17 @@ void BlockStore::report_write_failure(const std::string& reason) {
 }
 
 void BlockStore::wait_for_writes(std::chrono::nanoseconds timeout) {
-  const auto promise = std::make_shared<std::promise<void>>();
-  const std::future<void> completion = promise->get_future();
-  if (write_thread_.try_submit_task([promise] { promise->set_value(); })) completion.wait_for(timeout);
+  const Clock::time_point deadline = Clock::now() + timeout;
+  std::unique_lock lock(mutex_);
+  std::vector<std::future<void>> completions;
+  for (Writer& writer : writers_) {
+    if (writer.queued_bytes == 0 && queued_removal_bytes_ == 0) continue;
+    const auto promise = std::make_shared<std::promise<void>>();
+    if (writer.thread.try_submit_task([promise] { promise->set_value(); }))
+      completions.push_back(promise->get_future());
+  }
+  lock.unlock();
+  for (const std::future<void>& completion : completions) completion.wait_until(deadline);
 }
 
 SharedBuffer BlockStore::read_block(BlockUsage& usage, const BlockKey& key, JobCache& cache) {
@@ -277,7 +305,7 @@ void BlockStore::erase_location(const BlockLocation& location) {
   if (!index_.erase_block(location)) return;
   if (location.segment->block_count == 0 && location.segment->is_own) return remove_segment(location.segment);
   std::ignore =
-      write_thread_.try_submit_task([location] { erase_stored_block(location.segment->path, location.entry); });
+      try_submit_change(*location.segment, [location] { erase_stored_block(location.segment->path, location.entry); });
 }
 
 void BlockStore::remove_segment(const SegmentPointer& segment) {
@@ -288,13 +316,14 @@ void BlockStore::remove_segment(const SegmentPointer& segment) {
     const std::lock_guard lock(mutex_);
     queued_removal_bytes_ -= size_bytes;
   };
-  if (write_thread_.try_submit_task(remove_file)) {
+  if (try_submit_change(*segment, remove_file)) {
     queued_removal_bytes_ += size_bytes;
   } else {
     ::unlink(segment->path.c_str());
   }
-  const auto open = open_segments_.find(segment->label.id);
-  if (open != open_segments_.end() && open->second.segment == segment) open_segments_.erase(open);
+  auto& open_segments = writers_.at(segment->writer_index).open_segments;
+  const auto open = open_segments.find(segment->label.id);
+  if (open != open_segments.end() && open->second.segment == segment) open_segments.erase(open);
   index_.remove_segment(segment);
 }
 

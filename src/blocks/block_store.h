@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <condition_variable>
 #include <cstdint>
@@ -102,6 +103,14 @@ class BlockStore final : private DiskSharer {
   struct QueuedWrite {
     BlockLocation location;
     SharedBuffer content;
+    IoMode mode = IoMode::kDirect;
+  };
+  // Changes its segments' files in the order of the index's changes. The kernel serializes the writes to one file.
+  struct Writer {
+    std::unordered_map<uint64_t, OpenSegment> open_segments;  // By the label's id.
+    std::deque<QueuedWrite> queue;
+    uint64_t queued_bytes = 0;
+    IoThreadPool thread{1};
   };
 
   [[nodiscard]] uint64_t get_used_bytes() const override;
@@ -109,7 +118,7 @@ class BlockStore final : private DiskSharer {
   void evict_bytes(uint64_t size_bytes) override;
 
   void load_directory(const std::filesystem::path& directory, bool is_own);
-  void write_next_blocks();
+  void write_next_blocks(Writer& writer);
 
   // The remaining methods require mutex_.
   std::optional<BlockLocation> find_and_use(BlockUsage& usage, BlockId id);
@@ -119,9 +128,11 @@ class BlockStore final : private DiskSharer {
   // Returns by how many bytes the store would exceed a limit with `size_bytes` more.
   [[nodiscard]] uint64_t compute_excess_bytes(uint64_t size_bytes, uint64_t available_bytes) const;
   bool queue_write(BlockUsage& usage, TableEntry entry, const SharedBuffer& content, const InputLabel& label);
+  [[nodiscard]] size_t choose_writer() const;
+  bool try_submit_change(const Segment& segment, std::function<void()> change);
   [[nodiscard]] bool is_index_full() const;
   bool make_room(BlockUsage* usage, uint64_t size_bytes);
-  OpenSegment* open_segment(const InputLabel& label, uint64_t size_bytes);
+  OpenSegment* open_segment(size_t writer_index, const InputLabel& label, uint64_t size_bytes);
   bool evict_segment(BlockUsage* usage);
   void remove_segment(const SegmentPointer& segment);
   void erase_location(const BlockLocation& location);
@@ -136,10 +147,8 @@ class BlockStore final : private DiskSharer {
   BlockDirectory directory_;
   BlockIndex index_;
   uint64_t page_cache_share_bytes_ = 0;
-  std::unordered_map<uint64_t, OpenSegment> open_segments_;            // By the label's id.
   std::unordered_map<uint64_t, ColumnGroupSet> cached_column_groups_;  // By stripe.
-  std::deque<QueuedWrite> write_queue_;
-  std::unordered_map<uint64_t, SharedBuffer> unwritten_blocks_;  // By checksum.
+  std::unordered_map<uint64_t, SharedBuffer> unwritten_blocks_;        // By checksum.
   uint64_t queued_write_bytes_ = 0;
   uint64_t queued_removal_bytes_ = 0;
   Clock::time_point write_retry_time_;
@@ -147,7 +156,7 @@ class BlockStore final : private DiskSharer {
   BlockStoreStatistics statistics_;
   BlockReader reader_{max_queue_bytes_};
   IoThreadPool cleanup_thread_{1};
-  IoThreadPool write_thread_{1};  // Changes the files, in the order of the index's changes.
+  std::array<Writer, 8> writers_;
 };
 
 }  // namespace exactsplit

@@ -50,13 +50,15 @@ CacheKey get_cache_key(const BlockKey& key) {
 
 struct JobBlocks::Implementation {
   // Returns whether new blocks go to the store. Otherwise they may spill, which leaves no file behind.
-  [[nodiscard]] bool is_persistent() const { return store != nullptr && (is_preparation || !store->is_temporary()); }
+  [[nodiscard]] bool is_persistent() const {
+    return store != nullptr && (usage.is_preparation || !store->is_temporary());
+  }
 
   void write_block(const BlockKey& key, const SharedBuffer& content) {
     const Clock::time_point now = Clock::now();
     const Clock::duration remaining_wait =
         kInitialWriteWait + (now - start_time) / kWriteWaitDivisor - Clock::duration(waited_ticks);
-    const Clock::duration timeout = is_preparation ? kPreparationWriteTimeout : remaining_wait;
+    const Clock::duration timeout = usage.is_preparation ? kPreparationWriteTimeout : remaining_wait;
     const BlockInsertion insertion = store->insert_block(usage, key, content, label, timeout);
     waited_ticks += insertion.wait_time.count();
     if (insertion.is_new) written_bytes += content->size();
@@ -104,7 +106,6 @@ struct JobBlocks::Implementation {
   const Clock::time_point start_time = Clock::now();
   std::once_flag configuration;
   InputLabel label;
-  bool is_preparation = false;
   BlockUsage usage;
   std::mutex archive_mutex;
   std::shared_ptr<BlockArchive> archive;
@@ -126,8 +127,7 @@ void JobBlocks::configure_job(const BlockJobOptions& options) {
   Implementation& job = *implementation_;
   std::call_once(job.configuration, [&] {
     job.label = create_input_label(options.input_paths);
-    job.is_preparation = options.is_preparation;
-    job.usage.replaces_unused_blocks = options.is_preparation;
+    job.usage.is_preparation = options.is_preparation;
     if (!options.archive_uri.empty()) open_archive(options.archive_uri);
   });
 }
@@ -149,7 +149,7 @@ std::vector<RecordedBlock> JobBlocks::record_blocks(bool keeps_contents, const s
 
 SharedBuffer JobBlocks::insert_block(const BlockKey& key, Buffer content, BlockMemory memory) {
   Implementation& job = *implementation_;
-  if (job.worker_store != nullptr && !job.is_preparation) job.worker_store->record_cached_block(key);
+  if (job.worker_store != nullptr && !job.usage.is_preparation) job.worker_store->record_cached_block(key);
   SharedBuffer kept;
   if (job.is_persistent()) {
     // Filling the memory costs page faults, and a temporary worker exits after its preparation.
@@ -187,7 +187,7 @@ void JobBlocks::prefetch_block(const BlockKey& key) {
   const CacheKey cache_key = get_cache_key(key);
   if (job.cache.contains_entry(cache_key)) return job.cache.prefetch_buffer(cache_key);
   if (get_stored_size(key)) {
-    if (!job.is_preparation) job.store->prefetch_block(job.usage, key, job.cache);
+    if (!job.usage.is_preparation) job.store->prefetch_block(job.usage, key, job.cache);
   } else if (const std::shared_ptr<BlockArchive> archive = job.find_archive(key)) {
     archive->prefetch_group(key);
   }

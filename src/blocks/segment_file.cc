@@ -48,11 +48,6 @@ class OpenFile {
   int descriptor_;
 };
 
-bool read_padded_block(const OpenFile& file, const TableEntry& entry, Buffer& content, int flags) {
-  const iovec part{content.data(), pad_block_size(entry.size)};
-  return std::cmp_equal(::preadv2(file.get_descriptor(), &part, 1, entry.offset, flags), part.iov_len);
-}
-
 }  // namespace
 
 std::optional<LoadedSegment> load_segment_file(const fs::path& path) {
@@ -100,11 +95,15 @@ void erase_stored_block(const fs::path& path, const TableEntry& entry) {
 }
 
 bool read_stored_block(const fs::path& path, const TableEntry& entry, Buffer& content, IoMode mode) {
-  return read_padded_block(OpenFile(path, O_RDONLY, mode), entry, content, 0);
+  const uint64_t size = pad_block_size(entry.size);
+  return std::cmp_equal(::pread(OpenFile(path, O_RDONLY, mode).get_descriptor(), content.data(), size, entry.offset),
+                        size);
 }
 
 bool read_cached_block(const fs::path& path, const TableEntry& entry, Buffer& content) {
-  return read_padded_block(OpenFile(path, O_RDONLY), entry, content, RWF_NOWAIT);
+  const iovec part{content.data(), entry.size};
+  return std::cmp_equal(::preadv2(OpenFile(path, O_RDONLY).get_descriptor(), &part, 1, entry.offset, RWF_NOWAIT),
+                        entry.size);
 }
 
 void advise_block_read(const fs::path& path, const TableEntry& entry) {

@@ -17,6 +17,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 enum Injection { kNone, kFirst, kRepeated };
@@ -136,6 +137,17 @@ ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
   return syscall(SYS_pwrite64, descriptor, buffer, size, offset);
 }
 
+ssize_t pwritev(int descriptor, const struct iovec* parts, int count, off_t offset) {
+  block_while_enabled("blocked_write", descriptor);
+  ssize_t total_size = 0;
+  for (int index = 0; index < count; ++index) {
+    const ssize_t size = pwrite(descriptor, parts[index].iov_base, parts[index].iov_len, offset + total_size);
+    if (size < 0) return size;
+    total_size += size;
+  }
+  return total_size;
+}
+
 ssize_t read(int descriptor, void* buffer, size_t size) {
   if (match_descriptor("bad_sector", descriptor)) return return_error(EIO);
   return syscall(SYS_read, descriptor, buffer, size);
@@ -151,6 +163,12 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   const ssize_t read_size = syscall(SYS_pread64, descriptor, buffer, size, offset);
   if (read_size > 0 && match_descriptor("flipped_bit", descriptor)) ((char*)buffer)[read_size / 2] ^= 4;
   return read_size;
+}
+
+// With "uncached_file", a read that must not wait fails, so the worker calls pread.
+ssize_t preadv2(int descriptor, const struct iovec* parts, int count, off_t offset, int flags) {
+  if (match_descriptor("uncached_file", descriptor)) return return_error(EAGAIN);
+  return syscall(SYS_preadv2, descriptor, parts, count, offset, 0, flags);
 }
 
 // "rejected_port" imitates a firewall's REJECT rule. Its pattern applies to the destination's port number.
