@@ -27,6 +27,7 @@ constexpr uint64_t kMaxWriteBytes = 8 * kMebibyte;
 constexpr uint64_t kMinWriterLoadBytes = 4 * kMebibyte;
 constexpr size_t kMaxWriteBlockCount = 512;
 constexpr std::chrono::seconds kWriteRetryDelay{10};
+constexpr std::chrono::seconds kStallTimeout{10};
 constexpr std::chrono::seconds kStopTimeout{1};
 constexpr std::chrono::seconds kDropTimeout{2};
 
@@ -136,9 +137,10 @@ BlockInsertion BlockStore::insert_block(BlockUsage& usage, const BlockKey& key, 
   std::unique_lock lock(mutex_);
   if (find_and_use(usage, entry.id) || !accepts_block(content->size())) return {};
   const Clock::time_point start_time = Clock::now();
+  const uint64_t written_bytes = statistics_.written_bytes;
   const bool has_room = write_finished_.wait_for(lock, timeout, has_queue_room);
   const Clock::duration wait_time = Clock::now() - start_time;
-  if (!has_room && wait_time >= kWriteRetryDelay) report_write_failure("the disk does not respond");
+  if (!has_room) check_write_progress(wait_time, written_bytes);
   return {has_room && !find_and_use(usage, entry.id) && queue_write(usage, entry, content, label), wait_time};
 }
 
@@ -177,7 +179,8 @@ bool BlockStore::try_submit_change(const Segment& segment, std::function<void()>
 }
 
 bool BlockStore::accepts_block(uint64_t size_bytes) const {
-  return Clock::now() >= write_retry_time_ && kSegmentDataOffset + pad_block_size(size_bytes) <= max_file_bytes_ &&
+  return !is_write_stalled_ && Clock::now() >= write_retry_time_ &&
+         kSegmentDataOffset + pad_block_size(size_bytes) <= max_file_bytes_ &&
          get_charged_size(size_bytes) + kSegmentOverheadBytes <= options_.disk_bytes;
 }
 
@@ -230,9 +233,17 @@ void BlockStore::write_next_blocks(Writer& writer) {
     }
   }
   for (const TableEntry& entry : entries) unwritten_blocks_.erase(entry.checksum);
+  is_write_stalled_ = false;
   writer.queued_bytes -= size_bytes;
   queued_write_bytes_ -= size_bytes;
   write_finished_.notify_all();
+}
+
+void BlockStore::check_write_progress(Clock::duration wait_time, uint64_t initial_written_bytes) {
+  if (wait_time < kStallTimeout || queued_write_bytes_ == 0 || statistics_.written_bytes != initial_written_bytes)
+    return;
+  is_write_stalled_ = true;
+  report_write_failure("the disk does not respond");
 }
 
 void BlockStore::report_write_failure(const std::string& reason) {
@@ -244,8 +255,10 @@ void BlockStore::report_write_failure(const std::string& reason) {
 }
 
 void BlockStore::wait_for_writes(std::chrono::nanoseconds timeout) {
-  const Clock::time_point deadline = Clock::now() + timeout;
+  const Clock::time_point start_time = Clock::now();
   std::unique_lock lock(mutex_);
+  if (is_write_stalled_) return;
+  const uint64_t written_bytes = statistics_.written_bytes;
   std::vector<std::future<void>> completions;
   for (Writer& writer : writers_) {
     if (writer.queued_bytes == 0 && queued_removal_bytes_ == 0) continue;
@@ -254,7 +267,9 @@ void BlockStore::wait_for_writes(std::chrono::nanoseconds timeout) {
       completions.push_back(promise->get_future());
   }
   lock.unlock();
-  for (const std::future<void>& completion : completions) completion.wait_until(deadline);
+  for (const std::future<void>& completion : completions) completion.wait_until(start_time + timeout);
+  lock.lock();
+  check_write_progress(Clock::now() - start_time, written_bytes);
 }
 
 SharedBuffer BlockStore::read_block(BlockUsage& usage, const BlockKey& key, JobCache& cache) {
@@ -294,6 +309,12 @@ std::optional<uint64_t> BlockStore::use_block(BlockUsage& usage, const BlockKey&
   const std::lock_guard lock(mutex_);
   const std::optional<BlockLocation> location = find_and_use(usage, id);
   return location ? std::optional<uint64_t>(location->entry.size) : std::nullopt;
+}
+
+bool BlockStore::is_block_written(const BlockKey& key) const {
+  const std::lock_guard lock(mutex_);
+  const std::optional<BlockLocation> location = index_.find_block(compute_block_id(key));
+  return location && !unwritten_blocks_.contains(location->entry.checksum);
 }
 
 void BlockStore::erase_block(const BlockKey& key) {

@@ -72,6 +72,7 @@ class BlockStore final : private DiskSharer {
   void prefetch_block(BlockUsage& usage, const BlockKey& key, JobCache& cache);
   // Returns the block's size if it is present, and protects it from eviction.
   std::optional<uint64_t> use_block(BlockUsage& usage, const BlockKey& key);
+  [[nodiscard]] bool is_block_written(const BlockKey& key) const;
   void erase_block(const BlockKey& key);
   [[nodiscard]] bool can_insert_block(BlockUsage& usage, uint64_t size_bytes);
   // Returns once the writes and removals that are now queued have ended, or after `timeout`.
@@ -136,6 +137,7 @@ class BlockStore final : private DiskSharer {
   bool evict_segment(BlockUsage* usage);
   void remove_segment(const SegmentPointer& segment);
   void erase_location(const BlockLocation& location);
+  void check_write_progress(Clock::duration wait_time, uint64_t initial_written_bytes);
   void report_write_failure(const std::string& reason);
 
   const BlockStoreOptions options_;
@@ -152,6 +154,7 @@ class BlockStore final : private DiskSharer {
   uint64_t queued_write_bytes_ = 0;
   uint64_t queued_removal_bytes_ = 0;
   Clock::time_point write_retry_time_;
+  bool is_write_stalled_ = false;  // Until any write ends.
   bool has_logged_failure_ = false;
   BlockStoreStatistics statistics_;
   BlockReader reader_{max_queue_bytes_};

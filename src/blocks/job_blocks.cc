@@ -78,6 +78,10 @@ struct JobBlocks::Implementation {
     return content;
   }
 
+  std::optional<uint64_t> use_stored_block(const BlockKey& key) {
+    return store != nullptr ? store->use_block(usage, key) : std::nullopt;
+  }
+
   SharedBuffer find_local_block(const BlockKey& key, BlockMemory memory) {
     if (SharedBuffer content = find_in_cache(key)) return content;
     const SharedBuffer content = store != nullptr ? store->read_block(usage, key, cache) : nullptr;
@@ -186,7 +190,7 @@ void JobBlocks::prefetch_block(const BlockKey& key) {
   Implementation& job = *implementation_;
   const CacheKey cache_key = get_cache_key(key);
   if (job.cache.contains_entry(cache_key)) return job.cache.prefetch_buffer(cache_key);
-  if (get_stored_size(key)) {
+  if (job.use_stored_block(key)) {
     if (!job.usage.is_preparation) job.store->prefetch_block(job.usage, key, job.cache);
   } else if (const std::shared_ptr<BlockArchive> archive = job.find_archive(key)) {
     archive->prefetch_group(key);
@@ -194,7 +198,7 @@ void JobBlocks::prefetch_block(const BlockKey& key) {
 }
 
 bool JobBlocks::contains_block(const BlockKey& key) {
-  if (const std::optional<uint64_t> size_bytes = get_stored_size(key)) {
+  if (const std::optional<uint64_t> size_bytes = implementation_->use_stored_block(key)) {
     record_block(key, *size_bytes);
     return true;
   }
@@ -210,9 +214,8 @@ void JobBlocks::erase_block(const BlockKey& key) {
 
 bool JobBlocks::can_keep_block(uint64_t size_bytes) { return implementation_->can_keep_block(size_bytes); }
 
-std::optional<uint64_t> JobBlocks::get_stored_size(const BlockKey& key) {
-  Implementation& job = *implementation_;
-  return job.store != nullptr ? job.store->use_block(job.usage, key) : std::nullopt;
+bool JobBlocks::is_block_written(const BlockKey& key) const {
+  return implementation_->store != nullptr && implementation_->store->is_block_written(key);
 }
 
 void JobBlocks::wait_for_writes() {

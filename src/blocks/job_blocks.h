@@ -77,8 +77,7 @@ class JobBlocks {
   // fetches a block from the archive, so that it is exact.
   static std::vector<RecordedBlock> record_blocks(bool keeps_contents, const std::function<void()>& function);
 
-  // Returns the block's size if it is in the store, or queued for it.
-  [[nodiscard]] std::optional<uint64_t> get_stored_size(const BlockKey& key);
+  [[nodiscard]] bool is_block_written(const BlockKey& key) const;
   // Returns once the blocks that were inserted so far are written, or after a timeout.
   void wait_for_writes();
 

@@ -104,7 +104,7 @@ class PrepareBuilder final : public PartialBuilder {
     if (uploads_.valid()) uploads_.get();
     blocks_.wait_for_writes();
     for (const RecordedBlock& block : std::exchange(counted_blocks_, {})) {
-      (blocks_.get_stored_size(block.key) ? totals_.stored_bytes : totals_.unstored_bytes) += block.size_bytes;
+      (blocks_.is_block_written(block.key) ? totals_.stored_bytes : totals_.unstored_bytes) += block.size_bytes;
       if (block.is_new) totals_.new_bytes += block.size_bytes;
     }
     return encode_totals(std::exchange(totals_, {}));
