@@ -12,7 +12,7 @@
 #include "counting/row_selection.h"
 #include "input/cells/column_values.h"
 #include "model/manifest.h"
-#include "shard/row_order.h"
+#include "shard/bin_sorter.h"
 #include "step/job_context.h"
 
 namespace exactsplit {

@@ -5,10 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "binning/numeric_binner.h"
 #include "common/range_set.h"
-#include "counting/row_selection.h"
-#include "input/cells/column_values.h"
 
 namespace exactsplit {
 
@@ -32,6 +29,7 @@ class RowOrder {
   // Identifies the keys. Never 0.
   [[nodiscard]] uint64_t get_digest() const { return digest_; }
   [[nodiscard]] size_t get_row_count() const { return offsets_.size(); }
+  [[nodiscard]] size_t get_window_count() const { return (get_row_count() + kWindowRowCount - 1) / kWindowRowCount; }
   [[nodiscard]] size_t get_memory_size() const;
   [[nodiscard]] std::span<const Run> get_runs() const { return runs_; }
   [[nodiscard]] std::span<const uint16_t> get_offsets(const Run& run) const {
@@ -62,38 +60,5 @@ void gather_values(const RowOrder* order, size_t row_count, Function get_value, 
     for (const uint16_t offset : order->get_offsets(run)) *output++ = get_value(first_row + offset);
   }
 }
-
-// Takes the cells of a RowOrder's rows in file order, and collects the bins of the selected rows by position. Each
-// batch follows the previous one, and has at most kMaxBatchRows rows of one window. Not thread-safe.
-class BinSorter {
- public:
-  // Returns the number of elements that the constructor's `scratch` needs.
-  static size_t get_scratch_size(size_t row_count) { return 2 * row_count + RowSelection::kPaddingCount; }
-
-  // `selection` is null for all rows, and otherwise has the order's positions from `first_position`. `order` and
-  // `scratch` must outlive the sorter.
-  BinSorter(const RowOrder& order, const RowSelection* selection, size_t first_position, std::span<uint16_t> scratch);
-
-  void add_bins(size_t first_row, std::span<const uint16_t> bins);
-  // Bins only the selected values, if they are few.
-  void add_numbers(size_t first_row, NumericBatch batch, const NumericBinner& binner);
-
-  // Call it after the last batch.
-  [[nodiscard]] std::span<const uint16_t> get_bins() const { return bins_; }
-
- private:
-  struct Cursor {
-    std::span<const uint16_t> offsets;  // Of a run's remaining selected rows.
-    uint16_t* output;
-  };
-
-  // Calls `visit` for each run with its offsets and output in `rows`, and advances its cursor.
-  template <typename Visitor>
-  void visit_runs(Range rows, Visitor visit);
-
-  std::vector<std::vector<Cursor>> cursors_;  // By window.
-  std::span<uint16_t> bins_;
-  bool is_sparse_;
-};
 
 }  // namespace exactsplit
