@@ -210,8 +210,7 @@ BlockColumn BinSource::describe_column(const ManifestColumn& column) const {
 
 // Bins that exceed the memory are kept for later jobs only once a second job shows that the rows are searched again.
 bool BinSource::should_keep_block(const Piece& piece, const BlockColumn& column, Reuse reuse) const {
-  return is_caching_cheaper_ &&
-         (reuse == Reuse::kExpected || fits_in_memory_ || blocks_.record_search(piece, column)) &&
+  return is_caching_cheaper_ && (reuse == Reuse::kExpected || fits_in_memory_ || blocks_.record_search(piece)) &&
          blocks_.can_keep_block(piece, column);
 }
 
@@ -282,7 +281,7 @@ void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& colum
 
 BinSource::BlockConsumer BinSource::create_inserter(const BlockColumn& column) const {
   return [this, &column](const Piece& piece, const RowOrder* order, Buffer content, bool is_complete) {
-    blocks_.insert_order(piece, column, order);
+    blocks_.insert_order(piece, order);
     blocks_.insert_block(piece, column, std::move(content), is_complete);
   };
 }
@@ -344,7 +343,10 @@ bool BinSource::has_blocks(RowRange shard, const ManifestColumn& column) const {
 void BinSource::prepare_blocks(RowRange shard, const ManifestColumn& column) const {
   const BlockColumn stored = describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
-  const auto is_missing = [&](const Piece& piece) { return !blocks_.contains_block(piece, stored); };
+  const auto is_missing = [&](const Piece& piece) {
+    std::ignore = orders_.contains_order(piece, piece.rows);  // A preparation also counts and uploads that.
+    return !blocks_.contains_block(piece, stored);
+  };
   for (const Range run : list_missing_runs(*pieces, is_missing)) {
     read_input(*pieces, *stored.column,
                {.indices = run,

@@ -159,8 +159,8 @@ SharedBuffer BlockTable::insert_block(const Piece& piece, const BlockColumn& col
                    : context_.blocks->insert_block(key, std::move(content));
 }
 
-void BlockTable::insert_order(const Piece& piece, const BlockColumn& column, const RowOrder* order) const {
-  if (order != nullptr && !is_small_) orders_.store_order(piece, *order, column.group);
+void BlockTable::insert_order(const Piece& piece, const RowOrder* order) const {
+  if (order != nullptr && !is_small_) orders_.store_order(piece, *order);
 }
 
 SharedBuffer BlockTable::import_block(const Piece& piece, const BlockColumn& column, ByteView content) const {
@@ -180,10 +180,10 @@ SharedBuffer BlockTable::import_block(const Piece& piece, const BlockColumn& col
 }
 
 // Without a stored manifest, the edges follow from all rows that pass the filter.
-bool BlockTable::record_search(const Piece& piece, const BlockColumn& column) const {
+bool BlockTable::record_search(const Piece& piece) const {
   if (piece.was_searched == 0) {
     const std::string edges = context_.job->manifest.value_or(compute_row_class_digest(context_));
-    const BlockKey key{piece.stripe_digest, "search/" + edges, column.group};
+    const BlockKey key{piece.stripe_digest, "search/" + edges};
     const std::string job = fmt::format("{}/{}", context_.job_id, context_.record_checksum);
     const SharedBuffer first_job = context_.blocks->find_block(key);
     if (!first_job) context_.blocks->insert_block(key, copy_to_buffer(*context_.cache, job));

@@ -52,13 +52,13 @@ class BlockTable {
   // Keeps `content`, the block of the piece's rows, if there is room. `is_complete` if it has no unverified rows.
   SharedBuffer insert_block(const Piece& piece, const BlockColumn& column, Buffer content, bool is_complete) const;
   // Keeps the order of a new block, which may be null.
-  void insert_order(const Piece& piece, const BlockColumn& column, const RowOrder* order) const;
+  void insert_order(const Piece& piece, const RowOrder* order) const;
   // Like insert_block, for a block from another member. It can be found while the result is held, even without room.
   // Throws kInternal if it is malformed.
   SharedBuffer import_block(const Piece& piece, const BlockColumn& column, ByteView content) const;
 
   // Records this job's search of the piece's stripe. Returns whether an earlier one had the same edges.
-  [[nodiscard]] bool record_search(const Piece& piece, const BlockColumn& column) const;
+  [[nodiscard]] bool record_search(const Piece& piece) const;
 
  private:
   [[nodiscard]] BlockKey get_key(const Piece& piece, RowRange rows, const BlockColumn& column, bool is_complete) const;

@@ -69,9 +69,8 @@ RowOrderPointer PieceOrders::find_order(const Piece& piece, RowRange rows) const
                                                                [&] { return create_order(keys->get_span<uint8_t>()); });
 }
 
-void PieceOrders::store_order(const Piece& piece, const RowOrder& order, uint32_t column_group) const {
-  BlockKey key = get_block_key(piece, piece.rows);
-  key.column_group = column_group;
+void PieceOrders::store_order(const Piece& piece, const RowOrder& order) const {
+  const BlockKey key = get_block_key(piece, piece.rows);
   if (context_.blocks->contains_block(key)) return;
   Buffer keys = context_.cache->allocate_buffer(order.get_row_count());
   order.copy_keys(keys.get_span<uint8_t>());

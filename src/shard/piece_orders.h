@@ -39,8 +39,8 @@ class PieceOrders {
   [[nodiscard]] RowOrderPointer find_order(const Piece& piece, RowRange rows) const;
   [[nodiscard]] bool contains_order(const Piece& piece, RowRange rows) const;
 
-  // Keeps `order` beside a block of the piece's rows and `column_group`.
-  void store_order(const Piece& piece, const RowOrder& order, uint32_t column_group) const;
+  // Keeps `order` beside the blocks of the piece's rows.
+  void store_order(const Piece& piece, const RowOrder& order) const;
 
  private:
   [[nodiscard]] BlockKey get_block_key(const Piece& piece, RowRange rows) const;

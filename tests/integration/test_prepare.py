@@ -15,7 +15,8 @@ FEATURE_COUNT = 40
 
 
 def update_job(path, **members):
-    path.write_text(json.dumps(json.loads(path.read_text()) | members))
+    job = json.loads(path.read_text()) | members
+    path.write_text(json.dumps({key: value for key, value in job.items() if value is not None}))
 
 
 @pytest.fixture(scope="module")
@@ -45,9 +46,7 @@ def list_block_files(directory):
 def prepare_job(job_path, *options):
     """Makes the job cite the manifest, and returns the summary."""
     summary = read_json("prepare", job_path, *options)
-    job = json.loads(job_path.read_text()) | {"manifest": summary["manifest"]}
-    job.pop("max_bins", None)
-    job_path.write_text(json.dumps(job))
+    update_job(job_path, manifest=summary["manifest"], max_bins=None)
     return summary
 
 
@@ -131,8 +130,9 @@ def test_reports_blocks_without_room_and_obeys_disk_limit(tmp_path, job_path):
 
 def test_new_workers_fetch_blocks_from_s3(tmp_path, job_path):
     with run_s3_cluster(tmp_path, 2) as (cluster, _):
+        update_job(job_path, manifest=read_line("manifest", "freeze", job_path, *cluster.arguments), max_bins=None)
         summary = prepare_job(job_path, *get_arguments(cluster), "--output", f"s3://{BUCKET}/blocks")
-        assert summary["uploaded_bytes"] >= summary["size_bytes"]
+        assert summary["uploaded_bytes"] >= summary["size_bytes"] == pytest.approx(summary["new_bytes"], rel=0.03)
         assert (
             prepare_job(job_path, *get_arguments(cluster), "--output", f"s3://{BUCKET}/blocks/")["uploaded_bytes"] == 0
         )
