@@ -80,8 +80,8 @@ void EntryTable::finish_job(uint64_t job_number) {
 
 std::shared_ptr<void> EntryTable::find_entry(uint64_t job_number, const std::string& key) {
   const std::lock_guard lock(mutex_);
-  const auto found = entries_by_key_.find(key);
-  if (found == entries_by_key_.end()) return nullptr;
+  const auto found = hashed_entries_.find(key);
+  if (found == hashed_entries_.end()) return nullptr;
   Entry& entry = *found->second;
   if (entry.owner->is_finished) {
     const OwnerIterator owner = owners_by_job_number_.at(job_number);
@@ -96,7 +96,7 @@ std::shared_ptr<void> EntryTable::find_entry(uint64_t job_number, const std::str
 std::shared_ptr<void> EntryTable::insert_entry(const SpaceRequest& request, const std::string& key,
                                                std::shared_ptr<void> value) {
   const std::lock_guard lock(mutex_);
-  if (const auto found = entries_by_key_.find(key); found != entries_by_key_.end()) return found->second->value;
+  if (const auto found = hashed_entries_.find(key); found != hashed_entries_.end()) return found->second->value;
   if (!make_room(request, /*is_entry=*/true)) return nullptr;
   const auto charge = std::make_shared<Charge>(entry_bytes_, request.size_bytes, value);
   const OwnerIterator owner = owners_by_job_number_.at(request.job_number);
@@ -105,6 +105,7 @@ std::shared_ptr<void> EntryTable::insert_entry(const SpaceRequest& request, cons
   if (request.is_spillable) entries.front().spillable_value = std::move(value);
   owner->size_bytes += request.size_bytes;
   entries_by_key_.emplace(entries.front().key, entries.begin());
+  hashed_entries_.emplace(entries.front().key, entries.begin());
   return entries.front().value;
 }
 
@@ -256,6 +257,7 @@ EntryTable::EntryIndex::iterator EntryTable::remove_entry(EntryIndex::iterator p
   const auto entry = position->second;
   const OwnerIterator owner = entry->owner;
   const uint64_t size_bytes = entry->size_bytes;
+  hashed_entries_.erase(entry->key);
   const auto next = entries_by_key_.erase(position);
   owner->get_entries(entry->priority).erase(entry);
   reduce_owner_size(owner, size_bytes);

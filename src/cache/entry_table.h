@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "cache/adaptive_mutex.h"
@@ -124,6 +125,8 @@ class EntryTable {
   std::list<Owner> finished_owners_;  // In the order in which they finished. None is empty.
   std::map<uint64_t, OwnerIterator> owners_by_job_number_;
   EntryIndex entries_by_key_;
+  // The same entries. Keys share long prefixes, so a search of the ordered index takes microseconds.
+  std::unordered_map<std::string_view, std::list<Entry>::iterator> hashed_entries_;
 };
 
 }  // namespace exactsplit

@@ -64,6 +64,34 @@ namespace exactsplit {
 
 HWY_EXPORT(count_set_bits);
 
+namespace {
+
+// Unpacks the `rows` that lie in the chunk of the first one.
+std::span<const uint16_t> unpack_rows(const BinColumnView& column, Range rows, BinChunk& chunk) {
+  const size_t offset = rows.begin % kChunkRowCount;
+  const std::span<const uint16_t> bins = column.unpack_chunk(rows.begin - offset, chunk).subspan(offset);
+  return bins.first(std::min<size_t>(bins.size(), rows.size()));
+}
+
+void consume_and_prefetch(std::span<const uint16_t> bins, const BinConsumer& consume,
+                          std::span<const std::byte> bytes) {
+  pending_prefetch = bytes;
+  consume(bins);
+  prefetch_bytes(std::exchange(pending_prefetch, {}));
+}
+
+}  // namespace
+
+void read_all_bins(const BinColumnView& column, Range rows, const BinConsumer& consume) {
+  alignas(64) BinChunk chunk;
+  while (!rows.empty()) {
+    const std::span<const uint16_t> bins = unpack_rows(column, rows, chunk);
+    rows.begin += bins.size();
+    consume_and_prefetch(bins, consume,
+                         column.get_chunk_bytes(rows.begin + 2 * kChunkRowCount, rows.begin + 3 * kChunkRowCount));
+  }
+}
+
 RowSelection::RowSelection(std::vector<uint64_t> mask, size_t row_count)
     : mask_(std::move(mask)), row_count_(row_count) {
   selected_count_ = HWY_DYNAMIC_DISPATCH(count_set_bits)(mask_);
@@ -106,6 +134,7 @@ void RowSelection::gather_bins(const BinColumnView& column, Range column_rows, s
 
 void RowSelection::read_bins(const BinColumnView& column, Range column_rows, size_t first_row,
                              const BinConsumer& consume) const {
+  if (selected_count_ == row_count_) return read_all_bins(column, column_rows, consume);
   if (is_sparse()) return gather_bins(column, column_rows, first_row, consume);
   alignas(64) BinChunk chunk;
   // Each call of `consume` has a fixed cost, so it gets the selected bins of several chunks.
@@ -115,20 +144,14 @@ void RowSelection::read_bins(const BinColumnView& column, Range column_rows, siz
   const size_t prefetched_row_count = kChunkRowCount * (1 + 2 * row_count_ / std::max<size_t>(1, selected_count_));
   size_t prefetched_end = column_rows.begin;
   for (size_t row = column_rows.begin; row < column_rows.end;) {
-    const size_t offset = row % kChunkRowCount;
-    std::span<const uint16_t> bins = column.unpack_chunk(row - offset, chunk).subspan(offset);
-    bins = bins.first(std::min<size_t>(bins.size(), column_rows.end - row));
-    const std::span<const uint16_t> selected =
-        select_values(first_row + (row - column_rows.begin), bins, &buffer[count]);
-    const uint16_t* const first = selected.data() - count;
+    const std::span<const uint16_t> bins = unpack_rows(column, {row, column_rows.end}, chunk);
+    count += select_values(first_row + (row - column_rows.begin), bins, &buffer[count]).size();
     row += bins.size();
-    count += selected.size();
-    if (count < kChunkRowCount && row < column_rows.end && selected_count_ < row_count_) continue;
+    if (count < kChunkRowCount && row < column_rows.end) continue;
     const size_t prefetched_begin = std::max(row, prefetched_end);
     prefetched_end = std::min<size_t>(row + prefetched_row_count, column_rows.end);
-    pending_prefetch = column.get_chunk_bytes(prefetched_begin, prefetched_end);
-    consume({first, std::exchange(count, 0)});
-    prefetch_bytes(std::exchange(pending_prefetch, {}));
+    consume_and_prefetch({buffer.data(), std::exchange(count, 0)}, consume,
+                         column.get_chunk_bytes(prefetched_begin, prefetched_end));
   }
 }
 

@@ -14,6 +14,9 @@ namespace exactsplit {
 // Receives consecutive bins, which are valid only during the call.
 using BinConsumer = std::function<void(std::span<const uint16_t> bins)>;
 
+// Passes the bins of `rows` of `column` to `consume`, at most one chunk at a time.
+void read_all_bins(const BinColumnView& column, Range rows, const BinConsumer& consume);
+
 // A subset of a shard's rows. Immutable.
 class RowSelection {
  public:

@@ -113,13 +113,9 @@ void BinSource::Output::pass_block(const PieceBlock& found, size_t position, siz
       selection->read_bins(*column, range, std::exchange(position, position + range.size()), consume);
       continue;
     }
-    for (size_t row = range.begin; row < range.end;) {
-      std::span<const uint16_t> bins =
-          column->read_chunk(row - row % kChunkRowCount, chunk).subspan(row % kChunkRowCount);
-      bins = bins.first(std::min<size_t>(bins.size(), range.end - row));
+    read_all_bins(*column, range, [&](std::span<const uint16_t> bins) {
       pass_bins(std::exchange(position, position + bins.size()), bins);
-      row += bins.size();
-    }
+    });
   }
 }
 

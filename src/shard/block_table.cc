@@ -37,9 +37,11 @@ BlockColumn BlockTable::describe_column(const ManifestColumn& column) const {
 }
 
 BlockKey BlockTable::get_key(const Piece& piece, RowRange rows, const BlockColumn& column, bool is_complete) const {
+  // A precision in the format would measure the width of each character, which takes a microsecond.
+  constexpr size_t kDigestSize = 32;
   return {piece.stripe_digest,
-          fmt::format("{}/{:.32}/{:.32}{}", is_complete ? "bins" : "part", column.digest, orders_.get_rules(piece),
-                      piece.format_rows(rows)),
+          fmt::format("{}/{}/{}{}", is_complete ? "bins" : "part", ByteView(column.digest).substr(0, kDigestSize),
+                      orders_.get_rules(piece).substr(0, kDigestSize), piece.format_rows(rows)),
           column.group};
 }
 
