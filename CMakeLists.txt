@@ -31,7 +31,7 @@ add_component(counting exactsplit_binning)
 add_component(scoring exactsplit_encoding)
 add_component(quantile exactsplit_binning hwy_contrib)
 add_component(protocol exactsplit_common exactsplit_proto)
-add_component(store exactsplit_common aws-cpp-sdk-s3 aws-cpp-sdk-core aws-crt-cpp curl)
+add_component(store exactsplit_common aws-cpp-sdk-s3 aws-cpp-sdk-core aws-crt-cpp curl OpenSSL::SSL)
 add_component(cache exactsplit_common)
 add_component(blocks exactsplit_cache exactsplit_store)
 add_component(input exactsplit_binning exactsplit_store exactsplit_cache Parquet::parquet_shared hwy z zstd deflate

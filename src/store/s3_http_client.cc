@@ -12,6 +12,8 @@
 #include <utility>
 #include <vector>
 
+#include "store/trust_store.h"
+
 namespace exactsplit {
 namespace {
 
@@ -71,7 +73,9 @@ std::string_view find_response_defect(const Aws::Http::HttpRequest& request, con
 
 class BulkHttpClient final : public Aws::Http::CurlHttpClient {
  public:
-  using CurlHttpClient::CurlHttpClient;
+  explicit BulkHttpClient(const Aws::Client::ClientConfiguration& configuration)
+      : CurlHttpClient(configuration),
+        ca_file_(configuration.endpointOverride.starts_with("http://") ? "" : configuration.caFile) {}
 
   std::shared_ptr<Aws::Http::HttpResponse> MakeRequest(
       const std::shared_ptr<Aws::Http::HttpRequest>& request,
@@ -97,7 +101,15 @@ class BulkHttpClient final : public Aws::Http::CurlHttpClient {
     curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, static_cast<int64_t>(size));
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond[speed_limit_index]);
     curl_easy_setopt(handle, CURLOPT_HEADERFUNCTION, receive_header_line);
+    // HTTP/2 would copy each byte once more. The fastest cipher comes first, for servers that follow the client.
+    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+    curl_easy_setopt(handle, CURLOPT_TLS13_CIPHERS,
+                     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+    if (!ca_file_.empty()) share_trust_store(handle, ca_file_);
   }
+
+ private:
+  std::string ca_file_;  // Empty for plain HTTP.
 };
 
 class BulkHttpClientFactory final : public Aws::Http::HttpClientFactory {
