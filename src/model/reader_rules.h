@@ -109,6 +109,8 @@ inline constexpr ReaderRule kEmptyDirectories{5};
 inline constexpr ReaderRule kUncountedAbsentColumns{5};
 // A file is not opened if the filter removes the value of one of its partition directories.
 inline constexpr ReaderRule kPartitionPruning{5};
+// The inventory records the column order of all Parquet and synthetic input.
+inline constexpr ReaderRule kColumnOrderOfAllFiles{5};
 
 }  // namespace reader_rules
 }  // namespace exactsplit

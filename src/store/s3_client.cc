@@ -21,6 +21,7 @@
 #include "common/hash.h"
 #include "store/connection_queue.h"
 #include "store/request_pacer.h"
+#include "store/request_quota.h"
 #include "store/s3_errors.h"
 #include "store/s3_http_client.h"
 #include "store/s3_sdk.h"
@@ -134,6 +135,8 @@ void append_objects(const s3::ListObjectsV2Result& page, std::vector<S3ObjectInf
   }
 }
 
+std::string format_range(uint64_t offset, size_t size) { return fmt::format("bytes={}-{}", offset, offset + size - 1); }
+
 // A server may answer a request for the whole object without Content-Range.
 bool has_range(const s3::GetObjectResult& result, uint64_t offset, size_t size) {
   if (result.GetContentRange().empty()) return offset == 0 && std::cmp_equal(result.GetContentLength(), size);
@@ -208,7 +211,7 @@ class S3Client::Implementation {
   auto send_with_retries(const std::string& bucket, const Function& send_attempt,
                          int max_denial_count = kMaxDenialCount, size_t body_size_bytes = 0) {
     RequestPacer& pacer = get_pacer(bucket);
-    pacer.wait_to_send();
+    wait_to_send(pacer);
     auto deadline = std::chrono::steady_clock::now() + options_.timeout;
     int denial_count = 0;
     int slow_attempt_count = 0;
@@ -245,7 +248,7 @@ class S3Client::Implementation {
       } else if (wait_for_retry_token(backoff, jitter)) {
         backoff = kInitialBackoff;
       }
-      pacer.wait_to_send();
+      wait_to_send(pacer);
     }
   }
 
@@ -334,6 +337,7 @@ class S3Client::Implementation {
     return pacers_by_bucket_[bucket];
   }
 
+  [[nodiscard]] RequestQuota& get_quota() const { return *quota_; }
   [[nodiscard]] bool is_throttled() const { return std::chrono::steady_clock::now() < throttling_end_time_.load(); }
   [[nodiscard]] uint64_t get_success_count() const { return success_count_; }
   [[nodiscard]] uint32_t get_backoff_factor() const {
@@ -371,6 +375,21 @@ class S3Client::Implementation {
     });
   }
 
+  s3::GetObjectOutcome send_range_request(const S3Location& location, const std::string& etag, uint64_t offset,
+                                          std::span<char> destination, const std::function<void()>& count_response) {
+    auto request = create_request<s3::GetObjectRequest>(location);
+    if (!etag.empty()) request.SetIfMatch(etag);
+    request.SetRange(format_range(offset, destination.size()));
+    // A smaller destination might not hold an error's body.
+    const bool is_in_place = destination.size() >= size_t{16} << 10;
+    if (is_in_place) request.SetResponseStreamFactory([destination] { return Aws::New<SpanStream>("", destination); });
+    auto outcome = send_with_retries(
+        location.bucket, [&](auto& client) { return request_range(client, request, offset, destination, is_in_place); },
+        kMaxDenialCount, destination.size());
+    if (outcome.IsSuccess() && count_response) count_response();
+    return outcome;
+  }
+
   s3::ListObjectsV2Outcome send_list(const s3::ListObjectsV2Request& request) {
     const auto send_attempt = [&](auto& client) { return request_page(client, request); };
     return send_until_confirmed([&] { return send_with_retries(request.GetBucket(), send_attempt); },
@@ -378,6 +397,14 @@ class S3Client::Implementation {
   }
 
  private:
+  void wait_to_send(RequestPacer& pacer) {
+    // A higher rate delays only bursts of small requests.
+    constexpr double kMaxThrottlingRate = 256;
+    const double max_rate = quota_->get_own_rate();
+    if (pacer.wait_to_send(max_rate) && max_rate < kMaxThrottlingRate)
+      throttling_end_time_ = std::chrono::steady_clock::now() + kThrottlingDuration;
+  }
+
   // Paced requests bypass the queue: each read of a job would wait there behind all stalled reads of other jobs.
   template <typename Function>
   std::invoke_result_t<const Function&, const Aws::S3::S3Client&> send_queued_attempt(const Aws::S3::S3Client& client,
@@ -419,6 +446,7 @@ class S3Client::Implementation {
   }
 
   const S3Options options_;
+  const std::shared_ptr<RequestQuota> quota_ = std::make_shared<RequestQuota>(options_.total_request_rate);
   std::once_flag queue_flag_;
   std::optional<ConnectionQueue> connection_queue_;  // Set under queue_flag_, and only at a low descriptor limit.
   std::once_flag scheme_flag_;
@@ -509,18 +537,8 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
     const auto object = head_object(location);
     return object && object->etag == etag;
   }
-  auto request = create_request<s3::GetObjectRequest>(location);
-  if (!etag.empty()) request.SetIfMatch(etag);
-  request.SetRange(fmt::format("bytes={}-{}", offset, offset + destination.size() - 1));
-  // A smaller destination might not hold an error's body.
-  const bool is_in_place = destination.size() >= size_t{16} << 10;
-  if (is_in_place) request.SetResponseStreamFactory([destination] { return Aws::New<SpanStream>("", destination); });
   const auto send_request = [&] {
-    auto outcome = implementation_->send_with_retries(
-        location.bucket, [&](auto& client) { return request_range(client, request, offset, destination, is_in_place); },
-        kMaxDenialCount, destination.size());
-    if (outcome.IsSuccess() && count_response) count_response();
-    return outcome;
+    return implementation_->send_range_request(location, etag, offset, destination, count_response);
   };
   const auto outcome = implementation_->send_until_confirmed(send_request, [&](const s3::GetObjectResult& result) {
     return compute_checksum(result.GetETag() + result.GetContentRange(),
@@ -536,9 +554,20 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
   if (result.GetETag() != etag) return false;
   if (!has_range(result, offset, destination.size())) {
     throw_refused("cannot read \"s3://{}/{}\": the server answered Range={:?} with Content-Range={:?}", location.bucket,
-                  location.key, request.GetRange(), result.GetContentRange());
+                  location.key, format_range(offset, destination.size()), result.GetContentRange());
   }
   return true;
+}
+
+bool S3Client::read_unconfirmed_range(const S3Location& location, const std::string& etag, uint64_t offset,
+                                      std::span<char> destination, const std::function<void()>& count_response) {
+  if (destination.empty()) return read_range(location, etag, offset, destination);
+  const auto outcome = implementation_->send_range_request(location, etag, offset, destination, count_response);
+  if (!outcome.IsSuccess() && (is_transient(outcome.GetError()) || is_denial(outcome.GetError())))
+    check_outcome(outcome, "read", location);
+  return (outcome.IsSuccess() && outcome.GetResult().GetETag() == etag &&
+          has_range(outcome.GetResult(), offset, destination.size())) ||
+         read_range(location, etag, offset, destination, count_response);
 }
 
 void S3Client::put_object(const S3Location& location, ByteView bytes) {
@@ -595,7 +624,11 @@ void S3Client::delete_object(const S3Location& location) {
 }
 
 double S3Client::get_rate_limit(const std::string& bucket) {
-  return implementation_->get_pacer(bucket).get_rate_limit();
+  return std::min(implementation_->get_pacer(bucket).get_rate_limit(), implementation_->get_quota().get_own_rate());
+}
+
+std::shared_ptr<void> S3Client::divide_request_rate(size_t worker_count) {
+  return implementation_->get_quota().divide_rate(worker_count);
 }
 
 bool S3Client::is_throttled() const { return implementation_->is_throttled(); }
@@ -607,7 +640,9 @@ uint32_t S3Client::get_requests_per_read() { return implementation_->needs_confi
 uint64_t S3Client::get_success_count() const { return implementation_->get_success_count(); }
 
 std::shared_ptr<S3Client> create_input_s3_client() {
-  return std::make_shared<S3Client>(S3Options{.confirms_responses = true, .retry_budget = get_process_retry_budget()});
+  return std::make_shared<S3Client>(S3Options{.total_request_rate = get_configured_request_rate(),
+                                              .confirms_responses = true,
+                                              .retry_budget = get_process_retry_budget()});
 }
 
 S3Client& get_s3_store_client() {

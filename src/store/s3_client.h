@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
@@ -46,6 +47,8 @@ struct S3Options {
   bool is_paced = true;                      // Whether the requests to a bucket that throttles them are delayed.
   std::chrono::milliseconds stall_timeout{
       10000};  // Aborts a connection attempt, or a transfer below the minimum speed.
+  // The requests a second that all workers together may send to a bucket. See divide_request_rate.
+  double total_request_rate = std::numeric_limits<double>::infinity();
   std::chrono::milliseconds credential_process_timeout{30000};
   // Whether a read over plain HTTP is repeated until two consecutive responses agree. It throws kUnavailable if none
   // do, except for a listing, whose objects may keep changing. A write is repeated if its status would refuse it.
@@ -91,6 +94,10 @@ class S3Client {
   [[nodiscard]] bool read_range(const S3Location& location, const std::string& etag, uint64_t offset,
                                 std::span<char> destination, const std::function<void()>& count_response = {});
 
+  // The same, but without S3Options::confirms_responses if the first response is a success.
+  [[nodiscard]] bool read_unconfirmed_range(const S3Location& location, const std::string& etag, uint64_t offset,
+                                            std::span<char> destination, const std::function<void()>& count_response);
+
   void put_object(const S3Location& location, ByteView bytes);
 
   // Returns whether this call created the object, even if the response to the successful attempt was lost.
@@ -108,7 +115,10 @@ class S3Client {
   // Returns the requests a second that the client now sends to `bucket` at most, or infinity.
   [[nodiscard]] double get_rate_limit(const std::string& bucket);
 
-  // Returns whether any bucket has throttled a paced request in the last 10 s.
+  // Limits the client to an equal share of S3Options::total_request_rate, until the result is destroyed.
+  [[nodiscard]] std::shared_ptr<void> divide_request_rate(size_t worker_count);
+
+  // Returns whether a bucket, or a low share of the total rate, has throttled a paced request in the last 10 s.
   [[nodiscard]] bool is_throttled() const;
 
   // See store/throttling_monitor.h. Counts only requests that are not paced.
@@ -125,7 +135,8 @@ class S3Client {
   std::unique_ptr<Implementation> implementation_;
 };
 
-// Returns a client of input and output, which confirms responses. A worker has one, in its InputStorage.
+// Returns a client of input and output, which confirms responses. A worker has one, in its InputStorage. Throws as
+// get_configured_request_rate does.
 std::shared_ptr<S3Client> create_input_s3_client();
 
 // Returns the process-wide client of stores. It is not paced, so a lease never waits behind reads of input.

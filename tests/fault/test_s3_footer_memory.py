@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet
-import pytest
 from deployment import Deployment
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET
@@ -25,7 +24,6 @@ def encode_wide_table():
     return stream.getvalue().to_pybytes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an inspection reserves no memory for Parquet footers")
 def test_concurrent_footers_fit_the_memory_limit(tmp_path):
     content = encode_wide_table()
     with run_fault_proxy(tmp_path) as proxy, Deployment(tmp_path, variables=proxy.variables) as deployment:

@@ -216,7 +216,6 @@ def test_inventory_of_gzip_files_stays_within_memory_limit(deployment, is_local)
         assert worker.request_document("/v1/inventories", {"job": job})["file_count"] == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a footer that is not cached is parsed for each column")
 def test_footers_beyond_cache_are_not_read_for_each_column(deployment):
     directory = deployment.directory / "wide"
     directory.mkdir()

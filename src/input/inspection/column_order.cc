@@ -5,18 +5,42 @@
 #include "input/cells/value_text.h"
 #include "input/parquet/parquet_footer.h"
 #include "input/paths/file_uri.h"
+#include "input/synthetic/synthetic_table.h"
 #include "model/reader_rules.h"
 
 namespace exactsplit {
+namespace {
 
-std::vector<std::string> read_column_order(const InputStorage& storage, const std::vector<InputFile>& files,
-                                           const JobInput& input) {
-  const auto file = std::ranges::find_if(files, [](const InputFile& candidate) {
-    return candidate.uri.starts_with(kS3Scheme) && !candidate.csv && candidate.row_count > 0;
-  });
-  if (file == files.end() || !reader_rules::kColumnOrder.applies_to(input.reader_version)) return {};
-  std::vector<std::string> names =
-      read_parquet_footer(*open_file(file->uri, {file->version, file->size_bytes}, storage)).schema->names.get_names();
+std::vector<std::string> read_column_names(const InputStorage& storage, const InputFile& file) {
+  if (file.uri.starts_with(kSyntheticScheme))
+    return create_synthetic_table(parse_synthetic_uri(file.uri))->get_column_names();
+  const FileStatus status =
+      is_local_uri(file.uri) ? fetch_file_status(file.uri, storage) : FileStatus{file.version, file.size_bytes};
+  const std::unique_ptr<FileReader> reader = open_file(file.uri, status, storage);
+  ParquetFooter footer;
+  reader->run_with_version_check([&] { footer = read_parquet_footer(*reader); });
+  return footer.schema->names.get_names();
+}
+
+}  // namespace
+
+const InputFile* find_ordering_file(std::span<const InputFile> files, uint32_t reader_version) {
+  if (!reader_rules::kColumnOrder.applies_to(reader_version)) return nullptr;
+  const bool accepts_all = reader_rules::kColumnOrderOfAllFiles.applies_to(reader_version);
+  const InputFile* local_file = nullptr;
+  for (const InputFile& file : files) {
+    if (file.csv || file.row_count == 0 || !(accepts_all || file.uri.starts_with(kS3Scheme))) continue;
+    if (!is_local_uri(file.uri)) return &file;
+    if (local_file == nullptr) local_file = &file;
+  }
+  return local_file;
+}
+
+std::vector<std::string> read_column_order(const InputStorage& storage, std::span<const InputFile> files,
+                                           uint32_t reader_version) {
+  const InputFile* const file = find_ordering_file(files, reader_version);
+  if (file == nullptr) return {};
+  std::vector<std::string> names = read_column_names(storage, *file);
   std::erase_if(names, [](const std::string& name) { return name.empty() || !is_valid_utf8(name); });
   return names;
 }

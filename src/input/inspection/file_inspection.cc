@@ -10,6 +10,7 @@
 #include "input/cells/value_text.h"
 #include "input/csv/csv_header.h"
 #include "input/csv/csv_index.h"
+#include "input/inspection/column_order.h"
 #include "input/inspection/duplicate_files.h"
 #include "input/inspection/pinned_csv_options.h"
 #include "input/inspection/table_inventory.h"
@@ -246,7 +247,8 @@ Inventory build_inventory(const JobInput& input, const InputStorage& storage, Ta
     files[index] = inspect_file(files[index].uri, input.csv, storage, task_runner, LocalPin::kContent);
   check_no_duplicates(storage, files, input.reader_version, task_runner);
   check_table_file_list(storage, files, input, memory);
-  return assemble_inventory(std::move(files), input);
+  std::vector<std::string> column_order = read_column_order(storage, files, input.reader_version);
+  return assemble_inventory(std::move(files), input, std::move(column_order));
 }
 
 std::vector<ColumnDescription> describe_columns(const std::string& uri, const CsvOptions& csv_options,

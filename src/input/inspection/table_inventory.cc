@@ -71,11 +71,11 @@ InputFile pin_data_file(const InputStorage& storage, const std::string& table_ur
           .deleted_rows = std::move(source.deleted_rows)};
 }
 
-// Returns the columns in the order of the schema, which writers keep. Only reads from S3 depend on it.
-std::vector<std::string> list_column_order(const TableDescription& table, const std::string& uri) {
+// Returns the columns in the order of the schema, which writers keep.
+std::vector<std::string> list_column_order(const TableDescription& table) {
   std::vector<std::string> names;
   for (const TableColumn& column : table.columns) {
-    if (uri.starts_with(kS3Scheme) && !column.name.empty()) names.push_back(column.name);
+    if (!column.name.empty()) names.push_back(column.name);
   }
   return names;
 }
@@ -229,7 +229,7 @@ std::optional<Inventory> find_table_inventory(const InputStorage& storage, const
   });
   std::erase_if(files, [](const InputFile& file) { return file.row_count == 0; });
   if (files.empty()) throw_invalid_table(path, describe_snapshot(snapshot.description.snapshot) + " has no rows");
-  std::vector<std::string> column_order = list_column_order(snapshot.description, files.front().uri);
+  std::vector<std::string> column_order = list_column_order(snapshot.description);
   return assemble_inventory(std::move(files), input, std::move(column_order), std::move(snapshot.description));
 }
 

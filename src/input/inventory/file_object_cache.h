@@ -18,12 +18,16 @@ class FileObjectCache {
  public:
   using Loader = std::function<Object(const InputFile&, const FileReader&)>;
 
+  // Returns the object of a file index if it is cached in another way, or else null.
+  using Finder = std::function<std::shared_ptr<const Object>(size_t)>;
+
   // `files` and `cache` must outlive the object.
-  FileObjectCache(std::string_view type_name, PinnedFiles& files, JobCache& cache, Loader load)
+  FileObjectCache(std::string_view type_name, PinnedFiles& files, JobCache& cache, Loader load, Finder find = {})
       : key_prefix_(fmt::format("{}/", type_name)),
         files_(files),
         cache_(cache),
         load_(std::move(load)),
+        find_(std::move(find)),
         slots_(files.get_inventory().files.size()) {}
 
   std::shared_ptr<const Object> get_object(size_t file_index) {
@@ -31,8 +35,11 @@ class FileObjectCache {
     const std::lock_guard lock(slot.mutex);
     std::shared_ptr<const Object> object = slot.object.lock();
     if (object) return object;
-    const CacheKey key{key_prefix_ + files_.get_identity(file_index)};
-    object = cache_.find_or_create_object<const Object>(key, [&] { return load_object(file_index); });
+    if (find_) object = find_(file_index);
+    if (!object) {
+      const CacheKey key{key_prefix_ + files_.get_identity(file_index)};
+      object = cache_.find_or_create_object<const Object>(key, [&] { return load_object(file_index); });
+    }
     slot.object = object;
     return object;
   }
@@ -56,6 +63,7 @@ class FileObjectCache {
   PinnedFiles& files_;
   JobCache& cache_;
   Loader load_;
+  Finder find_;
   std::vector<Slot> slots_;
 };
 

@@ -9,7 +9,8 @@ namespace exactsplit {
 // Returns the memory of one thread that inspects the file, without a Parquet footer.
 uint64_t estimate_inspection_bytes(std::string_view uri, uint64_t size_bytes = UINT64_MAX);
 
-// Reserves memory for the inspection of one CSV file by an inventory request, whose thread no other budget covers.
+// Reserves memory for the inspection of one CSV file by an inventory request, or for a large Parquet footer. No other
+// budget covers those.
 class InspectionReservation {
  public:
   // Waits, in order of arrival, until the process's reservations fit in get_io_thread_memory_limit() plus one task.

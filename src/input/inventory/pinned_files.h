@@ -21,6 +21,7 @@ class PinnedFiles {
   ~PinnedFiles();
 
   [[nodiscard]] const Inventory& get_inventory() const { return inventory_; }
+  [[nodiscard]] const InputStorage& get_storage() const { return storage_; }
   [[nodiscard]] const ReadCounters& get_counters() const { return *counters_; }
 
   // Returns a digest for this process's cache keys, of compute_file_identity and the file's cache generation at the

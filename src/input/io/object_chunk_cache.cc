@@ -53,26 +53,24 @@ ObjectChunkCache::~ObjectChunkCache() {
   if (instance == this) instance = nullptr;
 }
 
-Bytes ObjectChunkCache::find_or_fetch(const FileReader& reader, std::string_view name,
-                                      const std::function<Bytes()>& fetch) {
-  const std::string key_name = fmt::format("object-part/{}\n{}", name, identify_content(reader));
-  if (const auto bytes = find_bytes(key_name)) return *bytes;
-  const auto bytes = std::make_shared<const Bytes>(fetch());
-  keep_bytes(key_name, bytes);
-  return *bytes;
-}
-
-void ObjectChunkCache::keep_bytes(const std::string& key_name, const std::shared_ptr<const Bytes>& bytes) {
+void ObjectChunkCache::use_cache(const std::function<void(JobCache&)>& use) {
   const std::shared_lock lock(instance_mutex);
   if (instance == nullptr) return;
   JobCache cache(instance->cache_);
+  use(cache);
+}
+
+void ObjectChunkCache::keep_bytes(const std::string& key_name, const std::shared_ptr<const Bytes>& bytes) {
   const auto get_bytes = [&] { return SizedObject<const Bytes>{bytes, bytes->capacity()}; };
-  if (cache.can_keep_in_memory(bytes->capacity())) cache.find_or_create_object<const Bytes>({key_name}, get_bytes);
+  use_cache([&](JobCache& cache) {
+    if (cache.can_keep_in_memory(bytes->capacity())) cache.find_or_create_object<const Bytes>({key_name}, get_bytes);
+  });
 }
 
 std::shared_ptr<const Bytes> ObjectChunkCache::find_bytes(const std::string& key_name) {
-  const std::shared_lock lock(instance_mutex);
-  return instance == nullptr ? nullptr : JobCache(instance->cache_).find_object<const Bytes>({key_name});
+  std::shared_ptr<const Bytes> bytes;
+  use_cache([&](JobCache& cache) { bytes = cache.find_object<const Bytes>({key_name}); });
+  return bytes;
 }
 
 void ObjectChunkCache::read_range(const FileReader& reader, uint64_t offset, std::span<char> destination,

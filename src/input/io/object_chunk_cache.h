@@ -8,6 +8,7 @@
 namespace exactsplit {
 
 class Cache;
+class JobCache;
 
 // Keeps fetched chunks of S3 objects in a worker's Cache, so that the inventory and the job after it share one fetch.
 // They are evicted like a finished job's entries. Readers belong to no worker, so all of them use the latest
@@ -27,10 +28,10 @@ class ObjectChunkCache {
   static void read_range(const FileReader& reader, uint64_t offset, std::span<char> destination, bool keeps_chunks,
                          const Fetcher& fetch);
 
-  // Returns the result of `fetch`, which may depend only on the reader's object. It is cached under `name`.
-  static Bytes find_or_fetch(const FileReader& reader, std::string_view name, const std::function<Bytes()>& fetch);
+  // For other data of readers: calls `use` with the cache, if the process has one.
+  static void use_cache(const std::function<void(JobCache&)>& use);
 
-  // For other data of readers. `key_name` must determine the bytes. find_bytes returns null if they are not cached.
+  // `key_name` must determine the bytes. find_bytes returns null if they are not cached.
   static void keep_bytes(const std::string& key_name, const std::shared_ptr<const Bytes>& bytes);
   static std::shared_ptr<const Bytes> find_bytes(const std::string& key_name);
 

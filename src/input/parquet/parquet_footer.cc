@@ -4,10 +4,19 @@
 #include <parquet/metadata.h>
 
 #include <algorithm>
+#include <atomic>
+#include <deque>
+#include <mutex>
 
+#include "cache/cache.h"
 #include "common/hash.h"
+#include "input/inventory/csv_limits.h"
+#include "input/inventory/inspection_reservation.h"
+#include "input/io/cache_generation.h"
 #include "input/io/object_chunk_cache.h"
+#include "input/parquet/page_verification.h"
 #include "input/parquet/thrift_reader.h"
+#include "input/paths/file_uri.h"
 #include "model/json_field.h"
 
 namespace exactsplit {
@@ -22,6 +31,7 @@ struct LeafChunk {
   uint64_t offset = 0;
   uint64_t size = 0;
   uint32_t dictionary_size = 0;
+  uint32_t page_signature = 0;
   uint16_t codec = 0;
   bool is_in_other_file = false;
   Range offset_index;
@@ -41,10 +51,12 @@ struct FileMetadata {
   std::vector<RowGroup> row_groups;
 };
 
-Bytes read_footer_bytes(const FileReader& reader) {
+// `reservation` is set to the memory for reading and parsing the footer.
+Bytes read_footer_bytes(const FileReader& reader, std::optional<InspectionReservation>& reservation) {
   const uint64_t trailer_offset = std::max(reader.get_size(), kTrailerBytes) - kTrailerBytes;
   // A guess saves a second request. The files of one input have similar footers.
-  thread_local uint64_t last_footer_size = 0;
+  static std::atomic<uint64_t> recent_footer_size = 0;
+  const uint64_t last_footer_size = recent_footer_size;
   const uint64_t likely_size =
       std::max(last_footer_size + last_footer_size / 8, std::min(trailer_offset / 128, uint64_t{512} << 10));
   const uint64_t guessed_size = reader.is_remote() ? std::min(trailer_offset, likely_size) : 0;
@@ -61,7 +73,10 @@ Bytes read_footer_bytes(const FileReader& reader) {
   const uint64_t max_footer_size = std::min(trailer_offset, kMaxFooterBytes);
   if (footer_size > max_footer_size)
     throw parquet::ParquetException("footer_size=", footer_size, ", expected at most ", max_footer_size);
-  last_footer_size = std::min<uint64_t>(footer_size, uint64_t{1} << 20);
+  constexpr uint64_t kMaxGuessedBytes = uint64_t{1} << 20;
+  recent_footer_size = footer_size <= kMaxGuessedBytes ? footer_size : 0;
+  if (footer_size > kMaxGuessedBytes)
+    reservation.emplace(reader.get_uri(), std::min(kMaxCsvTaskBytes, 3 * uint64_t{footer_size}));
   const uint64_t known_size = std::min<uint64_t>(footer_size, guessed_size);
   Bytes footer(footer_size, '\0');
   reader.read_into(trailer_offset - footer_size, std::span(footer).first(footer_size - known_size));
@@ -69,15 +84,35 @@ Bytes read_footer_bytes(const FileReader& reader) {
   return footer;
 }
 
-// The constants in the next three functions are field ids of parquet.thrift.
-LeafChunk parse_chunk(ThriftReader& reader) {
+// The constants in the next four functions are field ids of parquet.thrift.
+void parse_page_counts(ThriftReader& reader, PageSignature& signature) {
+  enum : uint8_t { kPageType = 1, kEncoding, kPageCount };
+  for (uint64_t count = reader.read_struct_count(); count > 0; --count) {
+    const ThriftIntegers fields = reader.read_struct();
+    if (fields.has_field(kPageType) && fields.has_field(kEncoding) && fields.has_field(kPageCount))
+      signature.add_pages(fields.get_field(kPageType), fields.get_field(kEncoding), fields.get_field(kPageCount));
+  }
+}
+
+LeafChunk parse_chunk(ThriftReader& reader, bool needs_signature) {
   enum : uint8_t { kFilePath = 1, kMetadata = 3, kIndexOffset, kIndexSize, kCryptoMetadata = 8 };
   enum : uint8_t { kCodec = 4, kValueCount, kUncompressedSize, kStoredSize, kDataOffset = 9, kDictionaryOffset = 11 };
   LeafChunk chunk;
   ThriftIntegers fields;
+  PageSignature signature;
+  const auto read_metadata_field = [&](ThriftField field) {
+    constexpr ThriftField kPageCounts{13, ThriftType::kList};
+    if (!needs_signature || field != kPageCounts) return;
+    ThriftReader list_reader(reader.read_encoded_value(field.type));
+    try {
+      parse_page_counts(list_reader, signature);
+    } catch (const parquet::ParquetException&) {
+      signature = {};  // The field is optional.
+    }
+  };
   const ThriftIntegers locations = reader.read_struct([&](ThriftField field) {
     if (field == ThriftField{kFilePath, ThriftType::kBinary}) chunk.is_in_other_file = !reader.read_binary().empty();
-    if (field == ThriftField{kMetadata, ThriftType::kStruct}) fields = reader.read_struct();
+    if (field == ThriftField{kMetadata, ThriftType::kStruct}) fields = reader.read_struct(read_metadata_field);
     if (field.id == kCryptoMetadata) throw parquet::ParquetException("encrypted columns are not supported");
   });
   if (locations.has_field(kIndexOffset) && locations.has_field(kIndexSize)) {
@@ -87,6 +122,8 @@ LeafChunk parse_chunk(ThriftReader& reader) {
   chunk.value_count = fields.get_field(kValueCount);
   chunk.size = fields.get_field(kStoredSize);
   if (fields.has_field(kUncompressedSize)) chunk.uncompressed_size = fields.get_field(kUncompressedSize);
+  signature.add_uncompressed_bytes(chunk.uncompressed_size);
+  chunk.page_signature = signature.compute_signature();
   chunk.codec = std::min<int32_t>(fields.get_size(kCodec), UINT16_MAX);
   chunk.offset = fields.get_field(kDataOffset);
   if (fields.has_field(kDictionaryOffset) && fields.get_field(kDictionaryOffset) > 0) {
@@ -96,19 +133,20 @@ LeafChunk parse_chunk(ThriftReader& reader) {
   return chunk;
 }
 
-RowGroup parse_row_group(ThriftReader& reader, size_t expected_chunk_count) {
+RowGroup parse_row_group(ThriftReader& reader, size_t expected_chunk_count, bool needs_signatures) {
   enum : uint8_t { kChunks = 1, kRowCount = 3 };
   RowGroup group;
   group.chunks.reserve(expected_chunk_count);
   const ThriftIntegers fields = reader.read_struct([&](ThriftField field) {
     if (field != ThriftField{kChunks, ThriftType::kList}) return;
-    for (uint64_t count = reader.read_struct_count(); count > 0; --count) group.chunks.push_back(parse_chunk(reader));
+    for (uint64_t count = reader.read_struct_count(); count > 0; --count)
+      group.chunks.push_back(parse_chunk(reader, needs_signatures));
   });
   group.row_count = fields.get_field(kRowCount);
   return group;
 }
 
-FileMetadata parse_metadata(ByteView bytes) {
+FileMetadata parse_metadata(ByteView bytes, bool needs_signatures) {
   enum : uint8_t { kSchema = 2, kRowCount, kRowGroups, kKeyValues, kWriterName };
   ThriftReader reader(bytes);
   FileMetadata metadata;
@@ -121,7 +159,7 @@ FileMetadata parse_metadata(ByteView bytes) {
     if (field != ThriftField{kRowGroups, ThriftType::kList}) return;
     for (uint64_t count = reader.read_struct_count(); count > 0; --count) {
       const size_t chunk_count = metadata.row_groups.empty() ? 0 : metadata.row_groups.back().chunks.size();
-      metadata.row_groups.push_back(parse_row_group(reader, chunk_count));
+      metadata.row_groups.push_back(parse_row_group(reader, chunk_count, needs_signatures));
     }
   });
   if (metadata.encoded_schema.empty()) throw parquet::ParquetException("the schema is missing");
@@ -157,26 +195,14 @@ Range locate_offset_index(const RowGroup& group, ByteView writer_name, uint64_t 
   return bytes.end <= file_size && bytes.size() <= kMaxIndexBytes ? bytes : Range();
 }
 
-// Returns a footer without row groups. The files of one input usually have equal schemas, which a thread decodes once.
-ParquetFooter create_footer(ByteView encoded_schema) {
-  thread_local Bytes last_encoded_schema;
-  thread_local std::shared_ptr<const ParquetSchema> last_schema;
-  const bool shares_schema = encoded_schema == last_encoded_schema;
-  if (!shares_schema) {
-    last_encoded_schema.clear();
-    last_schema = std::make_shared<ParquetSchema>(decode_parquet_schema(encoded_schema));
-    last_encoded_schema = encoded_schema;
-  }
-  return {.schema = last_schema, .shares_schema = shares_schema, .first_rows = {0}};
-}
-
 ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size) {
   using parquet::ApplicationVersion;
-  ParquetFooter footer = create_footer(metadata.encoded_schema);
+  ParquetFooter footer = create_empty_footer(metadata.encoded_schema);
   footer.unsupported_types = find_unsupported_writer_types(metadata.encoded_key_values, *footer.schema);
   footer.calendar = find_legacy_calendar(metadata.encoded_key_values);
   const bool is_always_compressed = ApplicationVersion(std::string(metadata.writer_name))
                                         .VersionLt(ApplicationVersion::PARQUET_CPP_10353_FIXED_VERSION());
+  std::vector<ParquetChunk> column_chunks;
   for (const RowGroup& group : metadata.row_groups) {
     const auto& [row_count, chunks] = group;
     if (row_count == 0) continue;
@@ -187,12 +213,12 @@ ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size)
     footer.first_rows.push_back(footer.first_rows.back() + row_count);
     footer.offset_indices.push_back(locate_offset_index(group, metadata.writer_name, file_size));
     for (const int leaf_index : footer.schema->leaf_indices) {
-      footer.chunks.emplace_back();
+      column_chunks.emplace_back();
       if (leaf_index < 0) continue;
       const LeafChunk& chunk = chunks[leaf_index];
-      footer.chunks.back() = {locate_chunk(chunk, row_count, file_size), chunk.dictionary_size, chunk.codec,
-                              is_always_compressed};
-      const uint64_t max_page_bytes = std::min<uint64_t>(footer.chunks.back().bytes.size(), INT32_MAX) +
+      column_chunks.back() = {locate_chunk(chunk, row_count, file_size), chunk.dictionary_size, chunk.codec,
+                              is_always_compressed, chunk.page_signature};
+      const uint64_t max_page_bytes = std::min<uint64_t>(column_chunks.back().bytes.size(), INT32_MAX) +
                                       std::min<uint64_t>(chunk.uncompressed_size, INT32_MAX);
       footer.max_page_bytes = std::max(footer.max_page_bytes, max_page_bytes);
     }
@@ -201,8 +227,24 @@ ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size)
     throw parquet::ParquetException("the row groups have ", footer.first_rows.back(), " rows, expected ",
                                     metadata.row_count);
   }
-  footer.chunks.shrink_to_fit();
+  footer.chunks = ChunkTable(column_chunks);
   return footer;
+}
+
+CacheKey get_cache_key(const std::string& uri, const std::string& version) {
+  return {fmt::format("shared-footer/{}\n{}\n{}", get_cache_generation(uri), version, uri)};
+}
+
+void keep_footer(const FileReader& reader, const ParquetFooter& footer) {
+  // The pages of a file that is being replaced may not have its version.
+  reader.run_with_version_check([] {});
+  const uint64_t size_bytes = footer.estimate_memory_bytes();
+  ObjectChunkCache::use_cache([&](JobCache& cache) {
+    if (!cache.can_keep_in_memory(size_bytes, /*evicts_running_jobs=*/false)) return;
+    cache.find_or_create_object<const ParquetFooter>(get_cache_key(reader.get_uri(), reader.get_version()), [&] {
+      return SizedObject<const ParquetFooter>{std::make_shared<ParquetFooter>(footer), size_bytes};
+    });
+  });
 }
 
 }  // namespace
@@ -215,17 +257,49 @@ uint64_t ParquetFooter::estimate_memory_bytes() const {
   constexpr uint64_t kBytesPerType = 192;
   return sizeof(*this) + kBytesPerType * unsupported_types.size() +
          (shares_schema ? 0 : schema->estimate_memory_bytes()) + std::span(first_rows).size_bytes() +
-         std::span(chunks).size_bytes() + std::span(offset_indices).size_bytes();
+         chunks.estimate_memory_bytes() + std::span(offset_indices).size_bytes();
 }
 
-ParquetFooter read_parquet_footer(const FileReader& reader) {
+ParquetFooter create_empty_footer(ByteView encoded_schema) {
+  // The files of one input usually have equal schemas.
+  constexpr size_t kMaxSchemaCount = 4;
+  struct RecentSchemas {
+    std::mutex mutex;
+    std::deque<std::shared_ptr<const ParquetSchema>> schemas;
+  };
+  static auto* const recent = new RecentSchemas;  // Blocked threads may outlive static objects.
+  const std::lock_guard lock(recent->mutex);
+  for (const auto& schema : recent->schemas) {
+    if (schema->encoded == encoded_schema) return {.schema = schema, .shares_schema = true, .first_rows = {0}};
+  }
+  recent->schemas.push_front(std::make_shared<ParquetSchema>(decode_parquet_schema(encoded_schema)));
+  if (recent->schemas.size() > kMaxSchemaCount) recent->schemas.pop_back();
+  return {.schema = recent->schemas.front(), .first_rows = {0}};
+}
+
+std::optional<ParquetFooter> find_cached_footer(const std::string& uri, const std::string& version) {
+  std::optional<ParquetFooter> footer;
+  ObjectChunkCache::use_cache([&](JobCache& cache) {
+    if (const auto cached = cache.find_object<const ParquetFooter>(get_cache_key(uri, version))) footer = *cached;
+  });
+  return footer;
+}
+
+ParquetFooter read_parquet_footer(const FileReader& reader, FooterCaching caching) {
+  // Smaller footers of files are read as fast as they are found.
+  constexpr uint64_t kMinKeptBytes = 8192;
+  const bool may_be_kept =
+      reader.is_remote() || (reader.get_uri().starts_with('/') && reader.get_size() >= kMinKeptBytes);
+  if (auto footer = may_be_kept ? find_cached_footer(reader.get_uri(), reader.get_version()) : std::nullopt)
+    return std::move(*footer);
   try {
-    // The inventory, its column order and the job share one request.
-    const auto read_bytes = [&reader] { return read_footer_bytes(reader); };
-    const Bytes bytes =
-        reader.is_remote() ? ObjectChunkCache::find_or_fetch(reader, "footer", read_bytes) : read_bytes();
-    ParquetFooter footer = convert_metadata(parse_metadata(bytes), reader.get_size());
+    std::optional<InspectionReservation> reservation;
+    const Bytes bytes = read_footer_bytes(reader, reservation);
+    const bool needs_signatures = reader.find_unconfirmed_reader() != nullptr;
+    ParquetFooter footer = convert_metadata(parse_metadata(bytes, needs_signatures), reader.get_size());
     footer.checksum = compute_checksum(bytes);
+    if (caching == FooterCaching::kFindAndKeep && may_be_kept && (reader.is_remote() || bytes.size() >= kMinKeptBytes))
+      keep_footer(reader, footer);
     return footer;
   } catch (const parquet::ParquetException& error) {
     reader.throw_invalid(fmt::format("corrupt Parquet footer: {}", error.what()));

@@ -87,7 +87,7 @@ ParquetSchema convert_schema(const parquet::SchemaDescriptor& schema) {
 }  // namespace
 
 uint64_t ParquetSchema::estimate_memory_bytes() const {
-  return sizeof(*this) + names.estimate_memory_bytes() + std::span(types).size_bytes() +
+  return encoded.size() + sizeof(*this) + names.estimate_memory_bytes() + std::span(types).size_bytes() +
          std::span(leaf_indices).size_bytes() + std::span(field_ids).size_bytes();
 }
 
@@ -127,7 +127,9 @@ ParquetSchema decode_parquet_schema(ByteView encoded) {
   using namespace std::string_literals;
   const Bytes footer = "\x15\x02\x19"s + Bytes(encoded) + "\x16\x00\x19\x0C\x00"s;
   auto footer_size = static_cast<uint32_t>(footer.size());
-  return convert_schema(*parquet::FileMetaData::Make(footer.data(), &footer_size)->schema());
+  ParquetSchema schema = convert_schema(*parquet::FileMetaData::Make(footer.data(), &footer_size)->schema());
+  schema.encoded = encoded;
+  return schema;
 }
 
 }  // namespace exactsplit

@@ -48,6 +48,7 @@ struct ParquetSchema {
   std::vector<int> leaf_indices;  // Each column's index among the chunks of a row group, or -1 if it is nested.
   size_t leaf_count = 0;
   std::vector<ParquetFieldId> field_ids;  // Of the columns that have one. Sorted by id.
+  Bytes encoded;                          // The argument of decode_parquet_schema.
 
   [[nodiscard]] uint64_t estimate_memory_bytes() const;
 };

@@ -7,6 +7,8 @@
 #include "common/canonical_json.h"
 #include "common/io_task_runner.h"
 #include "input/cells/filtered_rows.h"
+#include "input/io/cache_generation.h"
+#include "input/parquet/page_verification.h"
 #include "input/parquet/parquet_column.h"
 #include "input/parquet/table_columns.h"
 #include "input/paths/synthetic_uri.h"
@@ -50,8 +52,7 @@ ParquetSource::ParquetSource(PinnedFiles& files, ReadPipeline& pipeline, JobCach
       task_runner_(task_runner),
       uses_offset_indices_(uses_offset_indices),
       max_extent_bytes_(std::min(kMaxExtentBytes, cache.get_capacity_bytes() / 16)),
-      footers_("parquet-footer", files, cache,
-               [](const InputFile&, const FileReader& reader) { return read_parquet_footer(reader); }),
+      footers_(files, cache),
       file_claims_(files.get_inventory().files.size()),
       page_indices_(files.get_inventory().files.size()) {}
 
@@ -67,7 +68,7 @@ void ParquetSource::prefetch_offset_indices(std::span<const FileSlice> slices) {
   for (const FileSlice& slice : slices) {
     const size_t file_index = slice.file_index;
     if (!uses_offset_indices_ || !has_parquet_rows(file_index)) continue;
-    const std::shared_ptr<const ParquetFooter> footer = footers_.get_object(file_index);
+    const std::shared_ptr<const ParquetFooter> footer = footers_.get_footer(file_index);
     if (get_stored_rows(slice).end > footer->first_rows.back()) continue;
     const RangeSet selected_rows = select_planned_rows(slice, *footer);
     for (const Range part : selected_rows.get_ranges()) {
@@ -113,7 +114,7 @@ std::unique_ptr<ReadPipeline::Read> ParquetSource::start_read(const ColumnRead& 
 bool ParquetSource::read_column(const ParquetSliceRead& request, const std::string& column_name, ColumnSink& sink) {
   if (table_ != nullptr) return read_table_column(request, column_name, sink);
   const FileSlice& slice = request.slice;
-  const std::shared_ptr<const ParquetFooter> footer = footers_.get_object(slice.file_index);
+  const std::shared_ptr<const ParquetFooter> footer = footers_.get_footer(slice.file_index);
   const std::optional<size_t> column_index =
       footer->schema->names.find_index(column_name, files_.get_inventory().files[slice.file_index].uri);
   if (column_index) read_stored_column(request, *footer, *column_index, footer->schema->types[*column_index], sink);
@@ -186,7 +187,7 @@ bool ParquetSource::read_table_column(const ParquetSliceRead& request, const std
   const TableColumn& column = table_->columns[*index];
   const InputFile& file = files_.get_inventory().files[slice.file_index];
   check_sink_accepts(sink, column.type, column_name, file.uri);
-  const std::shared_ptr<const ParquetFooter> footer = footers_.get_object(slice.file_index);
+  const std::shared_ptr<const ParquetFooter> footer = footers_.get_footer(slice.file_index);
   if (const uint64_t row_count = file.row_count + file.deleted_rows.get_row_count();
       row_count != footer->first_rows.back()) {
     throw_invalid_input("cannot read file {}: row_count={}, but its table records {}", quote_text(file.uri),
@@ -279,7 +280,7 @@ void ParquetSource::prefetch_footers(std::span<const FileSlice> slices) {
   if (slices.empty()) return;
   const Range file_indices{slices.front().file_index, slices.back().file_index + 1};
   const auto load_footer = [this](size_t file_index) {
-    if (has_parquet_rows(file_index)) footers_.get_object(file_index);
+    if (has_parquet_rows(file_index)) footers_.get_footer(file_index);
   };
   if (has_parquet_rows(file_indices.begin) && files_.find_prefetch_reader(file_indices.begin)) {
     const InputWaitScope scope;
@@ -297,7 +298,7 @@ CacheKey ParquetSource::get_offset_index_key(size_t file_index, size_t group) {
 std::shared_ptr<const OffsetIndex> ParquetSource::get_offset_index(size_t file_index, size_t group) {
   const CacheKey key = get_offset_index_key(file_index, group);
   return cache_.find_or_create_object<const OffsetIndex>(key, [&]() -> SizedObject<const OffsetIndex> {
-    const Range bytes = footers_.get_object(file_index)->offset_indices[group];
+    const Range bytes = footers_.get_footer(file_index)->offset_indices[group];
     Bytes encoded;
     files_.read_file(file_index,
                      [&](const FileReader& reader) { encoded = reader.read_bytes(bytes.begin, bytes.size()); });
@@ -310,6 +311,25 @@ std::optional<IndexedPages> ParquetSource::find_pages(size_t file_index, const P
                                                       const ParquetChunk& chunk, Range rows) {
   if (!uses_offset_indices_ || footer.offset_indices[group].empty()) return std::nullopt;
   return get_offset_index(file_index, group)->find_pages(chunk.bytes, footer.get_rows(group).size(), rows);
+}
+
+FileExtent ParquetSource::create_extent(const std::shared_ptr<const FileReader>& reader, const ParquetChunk& chunk,
+                                        uint64_t row_count, Range bytes) {
+  if (chunk.page_signature == 0 || bytes != chunk.bytes || get_cache_generation(reader->get_uri()) > 0)
+    return {reader, bytes};
+  std::shared_ptr<const FileReader> unconfirmed_reader = reader->find_unconfirmed_reader();
+  if (!unconfirmed_reader) return {reader, bytes};
+  if (const std::lock_guard lock(page_probe_mutex_); !has_probed_pages_) {
+    verifies_pages_ = has_verifiable_pages(*reader, chunk);
+    has_probed_pages_ = true;
+  }
+  if (!verifies_pages_) return {reader, bytes};
+  return {std::move(unconfirmed_reader), bytes, [this, reader, chunk, row_count](ByteView content) {
+            if (is_intact_chunk(*reader, chunk, row_count, content)) return true;
+            // Another writer's files, or a faulty network, would cost three requests for each chunk.
+            verifies_pages_ = false;
+            return false;
+          }};
 }
 
 void ParquetSource::add_extents(const FileSlice& slice, const ParquetFooter& footer, size_t column_index,
@@ -329,7 +349,8 @@ void ParquetSource::add_extents(const FileSlice& slice, const ParquetFooter& foo
       index = {.prefix = {chunk.bytes.begin, pages.begin + size}};
     }
     for (const Range bytes : {index->prefix, index->pages}) {
-      if (!bytes.empty() && bytes.size() <= max_extent_bytes_) extents.push_back({reader, bytes});
+      if (!bytes.empty() && bytes.size() <= max_extent_bytes_)
+        extents.push_back(create_extent(reader, chunk, footer.get_rows(group).size(), bytes));
     }
   }
 }
@@ -342,7 +363,7 @@ std::unique_ptr<ReadPipeline::Read> ParquetSource::plan_extents(const std::strin
     const size_t file_index = slice.file_index;
     const auto reader = has_parquet_rows(file_index) ? files_.find_prefetch_reader(file_index) : nullptr;
     if (!reader) continue;
-    const std::shared_ptr<const ParquetFooter> footer = footers_.get_object(file_index);
+    const std::shared_ptr<const ParquetFooter> footer = footers_.get_footer(file_index);
     const std::optional<size_t> column_index = find_fetched_column(file_index, *footer->schema, column_name);
     if (!column_index || get_stored_rows(slice).end > footer->first_rows.back()) continue;
     const RangeSet selected_rows = select_planned_rows(slice, *footer);

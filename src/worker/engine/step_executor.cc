@@ -166,6 +166,8 @@ void StepExecutor::start_action(const BeginEpoch& action) {
   const auto shards = std::span(action.shards).first(std::min(action.shards.size(), kMaxShardCount));
   epoch_ = {action.plan, action.slot, {shards.begin(), shards.end()}};
   is_cold_ = action.plan->get_member(action.slot).is_cold();
+  if (const auto& s3_client = resources_.options.storage.s3_client)
+    request_rate_share_ = s3_client->divide_request_rate(action.plan->get_member_count());
 }
 
 void StepExecutor::start_action(PrepareStep action) {

@@ -102,6 +102,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::optional<Reservation> shard_list_charge_;
   uint64_t recorded_epoch_ = 0;  // In the last two.
   std::optional<Reservation> large_tile_charge_;
+  std::shared_ptr<void> request_rate_share_;  // Used only on the event loop.
   std::unique_ptr<JobProgram> program_;
   std::unique_ptr<Step> step_;
   size_t applied_decision_count_ = 0;

@@ -12,7 +12,10 @@
 #include "common/reading_scope.h"
 #include "input/inventory/csv_limits.h"
 #include "input/inventory/inspection_reservation.h"
+#include "input/parquet/footer_batch.h"
 #include "input/paths/file_uri.h"
+#include "store/s3_client.h"
+#include "worker/inventory/footer_recorder.h"
 #include "worker/inventory/inspection_requests.h"
 #include "worker/runtime/log.h"
 
@@ -44,10 +47,10 @@ bool are_s3_objects(const std::vector<std::string>& uris) {
 }
 
 // Only its content shows that an object such as Hive's 000000_0 is Parquet. If the first of `uris` is one, this fills
-// `files` from `next_index` on, with threads that reserve no memory for a CSV block. It stops at CSV, which it omits.
+// the claimed `files`, with threads that reserve no memory for a CSV block. It stops at CSV, which it omits.
 void inspect_parquet_without_suffix(const InputStorage& storage, const std::vector<std::string>& uris,
                                     const CsvOptions& csv_options, TaskRunner& task_runner, size_t thread_count,
-                                    std::atomic<size_t>& next_index, std::vector<InputFile>& files) {
+                                    const std::function<size_t()>& claim_index, std::vector<InputFile>& files) {
   if (uris.size() < 2 || !are_s3_objects(uris) || std::filesystem::path(uris.front()).has_extension()) return;
   const auto try_inspect_object = [&](size_t index) {
     std::optional<InputFile> file;
@@ -59,7 +62,7 @@ void inspect_parquet_without_suffix(const InputStorage& storage, const std::vect
   if (!first_file || first_file->csv) return;
   std::atomic<bool> has_csv = false;
   IoTaskRunner(thread_count).run_parallel(uris.size(), [&](size_t) {
-    const size_t index = has_csv ? uris.size() : next_index++;
+    const size_t index = has_csv ? uris.size() : claim_index();
     if (index >= uris.size()) return;
     if (std::optional<InputFile> file = try_inspect_object(index)) {
       files[index] = std::move(*file);
@@ -80,12 +83,33 @@ void check_crashing_versions(const std::vector<std::string>& uris, const InputSt
 
 // A queue of files from which this worker's threads and the peers take work.
 struct SharedInspection {
+  // Returns the next `min_count` files, and the rest of their batch of footers.
+  Range claim_files(size_t min_count) {
+    for (size_t begin = next_index;;) {
+      const size_t end = recorder.round_up_to_batch(std::min(uris.size(), begin + min_count));
+      if (next_index.compare_exchange_weak(begin, end)) return {begin, end};
+    }
+  }
+
+  // Returns the index of this worker's next file, or the file count.
+  size_t claim_own_index() {
+    const std::scoped_lock lock(own_mutex);
+    if (own_indices.empty()) own_indices = claim_files(1);
+    return own_indices.empty() ? uris.size() : own_indices.begin++;
+  }
+
+  const InputStorage& storage;
   const InspectionPool& pool;
   const nlohmann::json& job_document;
   const std::vector<std::string>& uris;
   const ListedStatuses& statuses;
   std::vector<InputFile> files = std::vector<InputFile>(uris.size());  // An empty `uri` marks a missing result.
+  // Batches would divide large CSV files unevenly.
+  const bool stores_footers = uris.size() >= kMinBatchedFileCount && estimate_max_inspection_bytes(uris, {}) == 0;
+  FooterRecorder recorder{storage, uris, files, stores_footers};
   std::atomic<size_t> next_index = 0;
+  std::mutex own_mutex;
+  Range own_indices;
   InspectionDeadline peer_deadline = steady_clock::time_point::max();
 };
 
@@ -97,18 +121,21 @@ InspectFilesRequest create_batch_request(const nlohmann::json& job_document, std
   return request;
 }
 
-void delegate_batches(SharedInspection& inspection, const WorkerIdentity& peer, size_t batch_size) {
+void delegate_batches(SharedInspection& inspection, const WorkerIdentity& peer, size_t batch_size,
+                      size_t worker_count) {
   const std::span<const std::string> uris = inspection.uris;
   try {
-    for (size_t begin = inspection.next_index.fetch_add(batch_size); begin < uris.size();
-         begin = inspection.next_index.fetch_add(batch_size)) {
-      const auto batch = uris.subspan(begin, std::min(batch_size, uris.size() - begin));
+    for (Range indices = inspection.claim_files(batch_size); !indices.empty();
+         indices = inspection.claim_files(batch_size)) {
+      const auto batch = uris.subspan(indices.begin, indices.size());
       InspectFilesRequest request = create_batch_request(inspection.job_document, batch, inspection.statuses);
       request.is_optional = true;
+      request.stores_footers = inspection.stores_footers;
+      request.worker_count = worker_count;
       std::vector<InputFile> files =
           inspection.pool.send_request(peer, InspectionPool::encode_request(request), &inspection.peer_deadline).files;
       if (!std::ranges::equal(files, batch, {}, &InputFile::uri)) throw_unavailable("it lacks some of the files");
-      std::ranges::move(files, inspection.files.begin() + static_cast<ptrdiff_t>(begin));
+      std::ranges::move(files, inspection.files.begin() + static_cast<ptrdiff_t>(indices.begin));
       log_debug({}, "worker={} inspected file_count={}", peer.api_address, batch.size());
     }
   } catch (const std::exception& error) {
@@ -120,8 +147,10 @@ void share_inspection(SharedInspection& inspection) {
   std::vector<WorkerIdentity> peers = inspection.pool.list_peers(kMaxListingAge);
   peers.resize(std::min(peers.size(), kMaxPeerCount));
   const size_t batch_size = std::clamp<size_t>(inspection.uris.size() / (4 * peers.size() + 4), 1, kMaxBatchSize);
+  const std::shared_ptr<S3Client>& s3_client = inspection.storage.s3_client;
+  const auto rate_share = s3_client ? s3_client->divide_request_rate(peers.size() + 1) : nullptr;
   IoTaskRunner(peers.size()).run_parallel(peers.size(), [&](size_t index) {
-    delegate_batches(inspection, peers[index], batch_size);
+    delegate_batches(inspection, peers[index], batch_size, peers.size() + 1);
   });
 }
 
@@ -151,14 +180,17 @@ bool has_listed_version(const InputStorage& storage, const std::string& uri, con
 }
 
 std::vector<InputFile> inspect_batch(const std::vector<std::string>& uris, const ListedStatuses& statuses,
-                                     const CsvOptions& csv_options, const InputStorage& storage, LocalPin pin) {
+                                     const CsvOptions& csv_options, const InputStorage& storage, LocalPin pin,
+                                     bool stores_footers) {
   check_crashing_versions(uris, storage);
   std::vector<InputFile> files(uris.size());
   constexpr size_t kThreadCount = IoTaskRunner::kDefaultThreadCount;
   IoTaskRunner file_runner(kThreadCount, estimate_max_inspection_bytes(uris, statuses), are_s3_objects(uris));
   IoTaskRunner block_runner(kThreadCount, kMaxCsvTaskBytes, are_s3_objects(uris));
+  FooterRecorder recorder(storage, uris, files, stores_footers);
   std::atomic<size_t> next_index = 0;
-  inspect_parquet_without_suffix(storage, uris, csv_options, block_runner, kThreadCount, next_index, files);
+  inspect_parquet_without_suffix(
+      storage, uris, csv_options, block_runner, kThreadCount, [&] { return next_index++; }, files);
   file_runner.run_parallel(uris.size(), [&](size_t index) {
     if (!files[index].uri.empty()) return;
     const std::string& uri = uris[index];
@@ -167,6 +199,7 @@ std::vector<InputFile> inspect_batch(const std::vector<std::string>& uris, const
     files[index] = status != statuses.end()
                        ? inspect_listed_file(storage, uri, status->second, csv_options, block_runner)
                        : inspect_file(uri, csv_options, storage, block_runner, pin);
+    recorder.record_file(index);
   });
   return files;
 }
@@ -176,7 +209,7 @@ std::vector<InputFile> inspect_with_peers(const InputStorage& storage, const Ins
                                           const std::vector<std::string>& uris, const ListedStatuses& statuses,
                                           TaskRunner& task_runner) {
   check_crashing_versions(uris, storage);
-  SharedInspection inspection{pool, job_document, uris, statuses};
+  SharedInspection inspection{storage, pool, job_document, uris, statuses};
   const size_t file_count = uris.size();
   // S3 needs more requests in flight than there are cores. A CSV block needs megabytes, unlike most footers.
   const bool is_remote = file_count > 0 && uris.back().starts_with(kS3Scheme);
@@ -204,11 +237,13 @@ std::vector<InputFile> inspect_with_peers(const InputStorage& storage, const Ins
                                     ? inspect_listed_file(storage, uri, status->second, csv_options, block_runner)
                                     : inspect_file(uri, csv_options, storage, block_runner);
     });
+    inspection.recorder.record_file(index);
   };
   std::packaged_task<void()> own_share([&] {
-    inspect_parquet_without_suffix(storage, uris, csv_options, task_runner, request_count, inspection.next_index,
-                                   inspection.files);
-    file_runner.run_parallel(file_count, [&](size_t) { inspect_missing_file(inspection.next_index++); });
+    inspect_parquet_without_suffix(
+        storage, uris, csv_options, task_runner, request_count, [&] { return inspection.claim_own_index(); },
+        inspection.files);
+    file_runner.run_parallel(file_count, [&](size_t) { inspect_missing_file(inspection.claim_own_index()); });
   });
   const std::shared_future<void> own_result = own_share.get_future();
   auto peer_result = std::async(std::launch::async, [&, own_result, caller_scope = ReadingScope::get_current()] {

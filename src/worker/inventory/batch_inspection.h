@@ -23,7 +23,8 @@ bool has_listed_version(const InputStorage& storage, const std::string& uri, con
 
 // Inspects `uris` on temporary threads of this worker, and returns the results in the same order.
 std::vector<InputFile> inspect_batch(const std::vector<std::string>& uris, const ListedStatuses& statuses,
-                                     const CsvOptions& csv_options, const InputStorage& storage, LocalPin pin);
+                                     const CsvOptions& csv_options, const InputStorage& storage, LocalPin pin,
+                                     bool stores_footers = false);
 
 // The same for plain paths and S3 objects, on `task_runner`. Shares a slow inspection with other workers, and repeats
 // the share of any that fails or is late.

@@ -82,6 +82,24 @@ std::vector<InputFile> pin_listed_files(const InputStorage& storage, const Inspe
   return files;
 }
 
+// Asks the peers if this worker lacks the file that has the order.
+std::vector<std::string> fetch_column_order(const InputStorage& storage, const InspectionPool& pool,
+                                            const nlohmann::json& job_document, std::span<const InputFile> files,
+                                            uint32_t reader_version) {
+  const InputFile* const file = find_ordering_file(files, reader_version);
+  if (file != nullptr && is_plain_path(file->uri) && !has_listed_version(storage, file->uri, file->version)) {
+    const auto request = InspectionPool::encode_request(ColumnOrderRequest{job_document, *file});
+    for (const WorkerIdentity& peer : pool.list_peers()) {
+      try {
+        return pool.send_request(peer, request);
+      } catch (const Error& error) {
+        log_debug({}, "cannot read the column order on worker={}: {}", peer.api_address, error.what());
+      }
+    }
+  }
+  return read_column_order(storage, files, reader_version);
+}
+
 }  // namespace
 
 PathView FileInspector::view_paths(const JobInput& input, FileListMemory& memory) const {
@@ -161,16 +179,18 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
     std::ranges::move(remote_files, std::back_inserter(files));
   }
   check_table_file_list(storage_, files, input, memory);
-  std::vector<std::string> column_order = read_column_order(storage_, files, input);
-  std::vector<std::string> unreachable_addresses;
+  std::vector<std::string> column_order =
+      fetch_column_order(storage_, pool_, job_document, files, input.reader_version);
+  LocalFiles local_files;
   if (std::ranges::any_of(input.paths, is_local_uri))
-    unreachable_addresses = collect_local_files(storage_, pool_, job_document, input, files, memory);
+    local_files = collect_local_files(storage_, pool_, job_document, input, files, memory);
+  if (column_order.empty()) column_order = std::move(local_files.column_order);
   check_no_duplicates(storage_, files, input.reader_version, task_runner);
   try {
     return assemble_inventory(std::move(files), input, std::move(column_order));
   } catch (const Error& error) {
-    if (unreachable_addresses.empty()) throw;
-    throw_unreachable_holders(error.what(), unreachable_addresses);
+    if (local_files.unreachable_addresses.empty()) throw;
+    throw_unreachable_holders(error.what(), local_files.unreachable_addresses);
   }
 }
 

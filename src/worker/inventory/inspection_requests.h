@@ -55,9 +55,21 @@ struct InspectFilesRequest {
   std::vector<std::string> uris;
   // Empty, or the listed version of each file. The response then omits the files of which the receiver lacks that.
   std::vector<std::string> versions;
-  bool is_optional = false;  // The sender can inspect the files itself, so the receiver waits for nothing.
+  bool is_optional = false;     // The sender can inspect the files itself, so the receiver waits for nothing.
+  bool stores_footers = false;  // `uris` are whole batches of a FooterRecorder.
+  uint64_t worker_count = 1;    // Of those that inspect at the same time.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectFilesRequest, job, uris, versions, is_optional)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectFilesRequest, job, uris, versions, is_optional, stores_footers, worker_count)
+
+// Calls read_column_order for a file that the sender cannot read.
+struct ColumnOrderRequest {
+  static constexpr std::string_view kName = "column-order";
+  using Response = std::vector<std::string>;
+
+  nlohmann::json job;
+  InputFile file;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnOrderRequest, job, file)
 
 // Returns the local:// paths with wildcard characters that exist on the receiver.
 struct LiteralPathsRequest {

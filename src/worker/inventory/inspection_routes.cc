@@ -4,7 +4,9 @@
 #include <numeric>
 
 #include "common/io_task_runner.h"
+#include "input/inspection/column_order.h"
 #include "input/paths/file_uri.h"
+#include "store/s3_client.h"
 #include "worker/inventory/batch_inspection.h"
 #include "worker/inventory/file_inspector.h"
 #include "worker/inventory/held_files.h"
@@ -42,7 +44,9 @@ InspectedFiles inspect_requested_files(const InspectFilesRequest& request, const
     }
     uris.push_back(uri);
   }
-  return {inspect_batch(uris, statuses, parse_job(request.job).input.csv, storage, LocalPin::kContent)};
+  const auto rate_share = storage.s3_client ? storage.s3_client->divide_request_rate(request.worker_count) : nullptr;
+  return {inspect_batch(uris, statuses, parse_job(request.job).input.csv, storage, LocalPin::kContent,
+                        request.stores_footers)};
 }
 
 }  // namespace
@@ -86,6 +90,15 @@ void FileInspector::add_routes(HttpServer& server, const FileListMemoryFactory& 
         return find_blocked_error(request.is_optional ? pool_.get_failure_timeout() : get_stall_timeout(), [&] {
           return select_paths(request.job, std::ranges::any_of(request.uris, is_local_uri));
         });
+      });
+  add_request_route<ColumnOrderRequest>(
+      server, create_memory,
+      [this](const ColumnOrderRequest& request, FileListMemory& /*memory*/) {
+        return read_column_order(storage_, {&request.file, 1}, parse_job(request.job).input.reader_version);
+      },
+      [this](const ColumnOrderRequest& request) {
+        return find_blocked_error(get_stall_timeout(),
+                                  [&] { return select_paths(request.job, is_local_uri(request.file.uri)); });
       });
   add_request_route<LiteralPathsRequest>(
       server, create_memory,

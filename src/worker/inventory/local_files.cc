@@ -10,6 +10,7 @@
 
 #include "common/canonical_json.h"
 #include "common/io_task_runner.h"
+#include "input/inspection/column_order.h"
 #include "input/inspection/duplicate_files.h"
 #include "input/inventory/content_digest.h"
 #include "input/inventory/path_index.h"
@@ -53,7 +54,7 @@ class LocalFileCollector {
                      const JobInput& input, std::vector<InputFile>& files)
       : storage_(storage), pool_(pool), job_document_(job_document), input_(input), files_(files) {}
 
-  std::vector<std::string> collect_files(FileListMemory& memory) {
+  LocalFiles collect_files(FileListMemory& memory) {
     HeldFilesRequest request{.job = job_document_,
                              .literal_paths = find_literal_paths(),
                              .defers_staged_files = reader_rules::kStagedPartitions.applies_to(input_.reader_version)};
@@ -66,10 +67,11 @@ class LocalFileCollector {
     check_replicas_of_unreadable_files();
     hash_possible_replicas();
     request_digest_records();
+    std::vector<std::string> column_order = request_column_order();
     std::erase_if(files_, [](const InputFile& file) { return file.uri.empty(); });
     remove_staged_local_files(input_, files_);
     check_paths_have_files();
-    return std::move(unreachable_addresses_);
+    return {std::move(unreachable_addresses_), std::move(column_order)};
   }
 
  private:
@@ -203,6 +205,18 @@ class LocalFileCollector {
     });
   }
 
+  std::vector<std::string> request_column_order() {
+    std::optional<size_t> first_index;
+    for (size_t index = 0; index < files_.size(); ++index) {
+      if (find_ordering_file({&files_[index], 1}, input_.reader_version) == nullptr) continue;
+      if (index < shared_file_count_) return {};
+      if (!first_index || files_[index].uri < files_[*first_index].uri) first_index = index;
+    }
+    if (!first_index) return {};
+    const ColumnOrderRequest request{job_document_, files_[*first_index]};
+    return pool_.send_request(workers_[holder_indices_[*first_index]], InspectionPool::encode_request(request));
+  }
+
   // The inventory is valid without the digests.
   void request_digest_records() {
     std::vector<RecordDigestsRequest> requests(workers_.size());
@@ -249,9 +263,9 @@ class LocalFileCollector {
 
 }  // namespace
 
-std::vector<std::string> collect_local_files(const InputStorage& storage, const InspectionPool& pool,
-                                             const nlohmann::json& job_document, const JobInput& input,
-                                             std::vector<InputFile>& files, FileListMemory& memory) {
+LocalFiles collect_local_files(const InputStorage& storage, const InspectionPool& pool,
+                               const nlohmann::json& job_document, const JobInput& input, std::vector<InputFile>& files,
+                               FileListMemory& memory) {
   return LocalFileCollector(storage, pool, job_document, input, files).collect_files(memory);
 }
 

@@ -59,7 +59,7 @@ class Worker {
         server_(options.listen_address, credentials_),
         transport_(format_address({parse_address(options.listen_address).host, options.peer_port}), credentials_,
                    {.record_timeout = 10 * options.failure_timeout}),
-        options_(resolve_options(options, credentials_.cluster_id, server_.get_port(), transport_.get_port())),
+        options_(resolve_options(options, credentials_.cluster_id, *store_, server_.get_port(), transport_.get_port())),
         peer_client_(credentials_, options_.failure_timeout),
         object_relay_(*store_, peer_client_, options_.memory_limit / kServiceCacheDivisor, options_.memory_limit),
         job_store_(*store_, object_relay_, pool_id_, options_.memory_limit),

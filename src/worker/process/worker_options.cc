@@ -79,8 +79,8 @@ void check_resource_options(const WorkerOptions& options) {
   check_log_level(options.log_level);
 }
 
-EngineOptions resolve_options(const WorkerOptions& options, const std::string& cluster_id, uint16_t api_port,
-                              uint16_t peer_port) {
+EngineOptions resolve_options(const WorkerOptions& options, const std::string& cluster_id, Store& store,
+                              uint16_t api_port, uint16_t peer_port) {
   check_resource_options(options);
   EngineOptions resolved{
       .identity = create_identity(get_advertised_address(options, api_port), peer_port),
@@ -89,6 +89,7 @@ EngineOptions resolve_options(const WorkerOptions& options, const std::string& c
       .cache_directory = options.cache_directory.empty() ? get_default_cache_directory() : options.cache_directory,
       .reduction_radix = options.reduction_radix,
       .failure_timeout = options.failure_timeout};
+  resolved.storage.store = &store;
   resolved.storage.s3_client = create_input_s3_client();
   if (!options.data_directory.empty())
     resolved.storage.data_directory = std::filesystem::absolute(options.data_directory);

@@ -10,7 +10,7 @@ void check_resource_options(const WorkerOptions& options);
 
 // Fills in the defaults of `options`, and creates a new incarnation's identity from the bound ports.
 // Throws kRefused for an invalid option.
-EngineOptions resolve_options(const WorkerOptions& options, const std::string& cluster_id, uint16_t api_port,
-                              uint16_t peer_port);
+EngineOptions resolve_options(const WorkerOptions& options, const std::string& cluster_id, Store& store,
+                              uint16_t api_port, uint16_t peer_port);
 
 }  // namespace exactsplit

@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <thread>
 
 #include "common/stopwatch.h"
+#include "store/request_quota.h"
 
 namespace exactsplit {
 namespace {
@@ -45,6 +47,34 @@ TEST(RequestPacerTest, SpacesRequestsAndRaisesLimitOnlyForDelayedOnes) {
   send_successful_requests(pacer, 31);
   EXPECT_GE(stopwatch.get_seconds(), 30 / pacer.get_rate_limit());
   EXPECT_GT(pacer.get_rate_limit(), initial_limit);
+}
+
+TEST(RequestPacerTest, SpacesRequestsAtMaximumRateAfterOneBurst) {
+  RequestPacer pacer;
+  const Stopwatch stopwatch;
+  for (int index = 0; index < 151; ++index) pacer.wait_to_send(/*max_rate=*/500);
+  EXPECT_GE(stopwatch.get_seconds(), 0.199);
+}
+
+TEST(RequestPacerTest, AdoptsAcceptedRateOnlyIfRejectionsContinue) {
+  for (const int success_count : {1, 2}) {
+    RequestPacer pacer;
+    pacer.record_success();
+    for (int index = 0; index < 5; ++index) pacer.record_throttling();
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    for (int index = 0; index < success_count; ++index) pacer.record_success();
+    pacer.record_throttling();
+    EXPECT_EQ(pacer.get_rate_limit() <= 20, success_count == 1);
+  }
+}
+
+TEST(RequestQuotaTest, DividesRateByGreatestCurrentWorkerCount) {
+  const auto quota = std::make_shared<RequestQuota>(600);
+  const auto small_share = quota->divide_rate(2);
+  auto large_share = quota->divide_rate(100);
+  EXPECT_EQ(quota->get_own_rate(), 6);
+  large_share.reset();
+  EXPECT_EQ(quota->get_own_rate(), 300);
 }
 
 }  // namespace

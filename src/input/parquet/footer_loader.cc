@@ -1,0 +1,109 @@
+#include "input/parquet/footer_loader.h"
+
+#include <algorithm>
+
+#include "common/io_task_runner.h"
+#include "common/reading_scope.h"
+#include "input/parquet/footer_batch.h"
+
+namespace exactsplit {
+namespace {
+
+std::vector<size_t> list_batch_ends(const PinnedFiles& files) {
+  const Inventory& inventory = files.get_inventory();
+  if (files.get_storage().store == nullptr || inventory.files.size() < kMinBatchedFileCount ||
+      inventory.column_order.size() < kMinBatchedColumnCount)
+    return {};
+  return list_footer_batch_ends(inventory.files.size(),
+                                [&](size_t index) -> std::string_view { return inventory.files[index].uri; });
+}
+
+}  // namespace
+
+FooterLoader::FooterLoader(PinnedFiles& files, JobCache& cache)
+    : files_(files),
+      cache_(cache),
+      batch_ends_(list_batch_ends(files)),
+      has_batch_failed_(batch_ends_.size()),
+      batches_(batch_ends_.size()),
+      footers_(
+          "parquet-footer", files, cache,
+          [](const InputFile&, const FileReader& reader) { return read_parquet_footer(reader, FooterCaching::kFind); },
+          std::bind_front(&FooterLoader::find_batched_footer, this)) {}
+
+std::shared_ptr<const ParquetFooter> FooterLoader::find_batched_footer(size_t file_index) {
+  if (batch_ends_.empty() || has_large_footers_) return nullptr;
+  const size_t batch_index = std::ranges::upper_bound(batch_ends_, file_index) - batch_ends_.begin();
+  const Range indices{batch_index == 0 ? 0 : batch_ends_[batch_index - 1], batch_ends_[batch_index]};
+  if (has_batch_failed_[batch_index]) return nullptr;
+  std::unique_lock lock(batches_mutex_);
+  std::shared_ptr<const Batch> batch = batches_[batch_index].lock();
+  lock.unlock();
+  if (!batch) {
+    batch = find_or_load_batch(batch_index, indices);
+    if (!batch) return nullptr;
+    lock.lock();
+    batches_[batch_index] = batch;
+  }
+  return {batch, &(*batch)[file_index - indices.begin]};
+}
+
+std::shared_ptr<const FooterLoader::Batch> FooterLoader::find_or_load_batch(size_t batch_index, Range file_indices) {
+  struct NoBatchError : std::exception {};
+  const auto key =
+      find_footer_batch_key(std::span(files_.get_inventory().files).subspan(file_indices.begin, file_indices.size()));
+  if (!key) has_batch_failed_[batch_index] = true;
+  try {
+    return !key ? nullptr : cache_.find_or_create_object<const Batch>({*key}, [&] {
+      // Threads that have waited for a failed attempt do not repeat it.
+      std::optional<Batch> batch = has_batch_failed_[batch_index] ? std::nullopt : load_batch(*key, file_indices);
+      if (!batch) {
+        has_batch_failed_[batch_index] = true;
+        throw NoBatchError();
+      }
+      SizedObject<const Batch> result{std::make_shared<const Batch>(std::move(*batch))};
+      for (const ParquetFooter& footer : *result.object) result.size_bytes += footer.estimate_memory_bytes();
+      return result;
+    });
+  } catch (const NoBatchError&) {
+    return nullptr;
+  }
+}
+
+std::optional<FooterLoader::Batch> FooterLoader::load_batch(const std::string& key, Range file_indices) {
+  const auto use_store = [this](const std::function<void(Store&)>& use) {
+    try {
+      if (!is_store_unavailable_) use(*files_.get_storage().store);
+    } catch (const Error&) {
+      is_store_unavailable_ = true;
+    }
+  };
+  std::optional<Batch> batch;
+  use_store([&](Store& store) { batch = load_footer_batch(store, key, file_indices.size()); });
+  if (batch) return batch;
+  batch = read_batch(file_indices);
+  if (batch) use_store([&](Store& store) { store_footer_batch(store, key, *batch); });
+  return batch;
+}
+
+std::optional<FooterLoader::Batch> FooterLoader::read_batch(Range file_indices) {
+  const uint64_t max_size_bytes = std::min(kMaxFooterBatchBytes, cache_.get_capacity_bytes() / 8);
+  Batch batch(file_indices.size());
+  std::atomic<uint64_t> size_bytes = 0;
+  try {
+    IoTaskRunner().run_parallel(batch.size(), [&](size_t index) {
+      if (has_large_footers_) return;
+      const InputFile& file = files_.get_inventory().files[file_indices.begin + index];
+      const auto scope = continue_reading_scope(ReadingScope::get_current(), file.uri, file.version);
+      files_.read_file(file_indices.begin + index, [&](const FileReader& reader) {
+        batch[index] = read_parquet_footer(reader, FooterCaching::kFind);
+      });
+      if ((size_bytes += batch[index].chunks.estimate_memory_bytes()) > max_size_bytes) has_large_footers_ = true;
+    });
+  } catch (const Error&) {
+    return std::nullopt;  // The file's own reader reports it.
+  }
+  return has_large_footers_ ? std::nullopt : std::optional(std::move(batch));
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "input/inventory/file_object_cache.h"
+#include "input/parquet/parquet_footer.h"
+
+namespace exactsplit {
+
+// A job's access to the footers of its files. They come from the worker's cache, a batch in the store (footer_batch.h),
+// or the file. It stores the batches that are absent. Thread-safe.
+class FooterLoader {
+ public:
+  // The arguments must outlive the loader.
+  FooterLoader(PinnedFiles& files, JobCache& cache);
+
+  // Throws as read_parquet_footer does, but never for another file or for the store.
+  std::shared_ptr<const ParquetFooter> get_footer(size_t file_index) { return footers_.get_object(file_index); }
+
+ private:
+  using Batch = std::vector<ParquetFooter>;
+
+  // These return null or nothing if the files' footers are to be read one by one.
+  std::shared_ptr<const ParquetFooter> find_batched_footer(size_t file_index);
+  std::shared_ptr<const Batch> find_or_load_batch(size_t batch_index, Range file_indices);
+  std::optional<Batch> load_batch(const std::string& key, Range file_indices);
+  std::optional<Batch> read_batch(Range file_indices);
+
+  PinnedFiles& files_;
+  JobCache& cache_;
+  std::vector<size_t> batch_ends_;  // Empty if the input has no batches.
+  std::vector<std::atomic<bool>> has_batch_failed_;
+  std::vector<std::weak_ptr<const Batch>> batches_;
+  std::mutex batches_mutex_;
+  std::atomic<bool> is_store_unavailable_ = false;
+  std::atomic<bool> has_large_footers_ = false;
+  FileObjectCache<ParquetFooter> footers_;
+};
+
+}  // namespace exactsplit
