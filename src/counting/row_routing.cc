@@ -1,8 +1,5 @@
 #include "counting/row_routing.h"
 
-#include <algorithm>
-#include <utility>
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "counting/row_routing.cc"
 #include <hwy/foreach_target.h>
@@ -12,30 +9,38 @@ HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace {
 
-HWY_INLINE uint32_t find_child(const RoutingRule& rule, uint32_t missing_bin, uint32_t bin) {
-  const uint32_t left_missing_bin = rule.bins.is_missing_left ? missing_bin : rule.bins.first_bin;
-  const uint32_t is_outside =
-      bin - rule.bins.first_bin > static_cast<uint32_t>(rule.bins.last_bin - rule.bins.first_bin);
-  return rule.left_index + (is_outside & static_cast<uint32_t>(bin != left_missing_bin));
-}
+namespace hn = hwy::HWY_NAMESPACE;
 
-// The compiler vectorizes the inner loop for each target.
-void compare_nodes(std::span<const RoutingRule> rules, uint32_t missing_bin, std::span<const uint16_t> bins,
-                   uint32_t* HWY_RESTRICT row_nodes) {
-  for (const RoutingRule rule : rules) {
-    for (size_t row = 0; row < bins.size(); ++row) {
-      const uint32_t child_index = find_child(rule, missing_bin, bins[row]);
-      row_nodes[row] = row_nodes[row] == rule.node_index ? child_index : row_nodes[row];
+void match_paths(const RowPaths& paths, NodePath node, size_t first_word, std::span<uint64_t> rows) {
+  const hn::CappedTag<uint64_t, kChunkWordCount> tag;
+  const uint64_t* const* const planes = paths.planes.data();
+  for (size_t index = 0; index < rows.size(); index += hn::Lanes(tag)) {
+    auto mismatches = hn::LoadU(tag, paths.filtered_rows + first_word + index);
+    for (uint32_t bit = 0; bit < node.length; ++bit) {
+      const auto expected = hn::Set(tag, 0 - uint64_t{node.code >> bit & 1});
+      mismatches = hn::Or(mismatches, hn::Xor(expected, hn::LoadU(tag, planes[bit] + first_word + index)));
     }
+    hn::StoreU(hn::Or(hn::LoadU(tag, &rows[index]), hn::Not(mismatches)), tag, &rows[index]);
   }
 }
 
-void look_up_nodes(std::span<const RoutingRule> rules, std::span<const uint32_t> rule_numbers, uint32_t missing_bin,
-                   std::span<const uint16_t> bins, uint32_t* HWY_RESTRICT row_nodes) {
-  const uint32_t first_index = rules.front().node_index;
-  for (size_t row = 0; row < bins.size(); ++row) {
-    const uint32_t number = rule_numbers[std::min<size_t>(row_nodes[row] - first_index, rule_numbers.size() - 1)];
-    if (number != 0) row_nodes[row] = find_child(rules[number - 1], missing_bin, bins[row]);
+void compare_bins(const uint16_t* bins, BinSplit split, uint16_t missing_bin, const uint64_t* rows,
+                  uint64_t* right_rows) {
+  const hn::CappedTag<uint16_t, kPlaneWordBits> tag;
+  const auto first_bin = hn::Set(tag, split.first_bin);
+  const auto max_offset = hn::Set(tag, split.last_bin - split.first_bin);
+  const auto left_bin = hn::Set(tag, split.is_missing_left ? missing_bin : split.first_bin);
+  for (size_t index = 0; index < kChunkWordCount; ++index, bins += kPlaneWordBits) {
+    if (rows[index] == 0) continue;
+    uint64_t word = 0;
+    for (size_t offset = 0; offset < kPlaneWordBits; offset += hn::Lanes(tag)) {
+      const auto values = hn::LoadU(tag, bins + offset);
+      const auto goes_right = hn::AndNot(hn::Eq(values, left_bin), hn::Gt(hn::Sub(values, first_bin), max_offset));
+      uint64_t bits = 0;
+      hn::StoreMaskBits(tag, goes_right, reinterpret_cast<uint8_t*>(&bits));
+      word |= bits << offset;
+    }
+    right_rows[index] |= word & rows[index];
   }
 }
 
@@ -46,23 +51,16 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace exactsplit {
 
-HWY_EXPORT(compare_nodes);
-HWY_EXPORT(look_up_nodes);
+HWY_EXPORT(match_paths);
+HWY_EXPORT(compare_bins);
 
-ColumnRouter::ColumnRouter(std::vector<RoutingRule> rules, uint32_t bin_count)
-    : rules_(std::move(rules)), missing_bin_(bin_count - 1) {
-  constexpr size_t kMaxComparedRuleCount = 8;
-  if (rules_.size() <= kMaxComparedRuleCount) return;
-  std::ranges::sort(rules_, {}, &RoutingRule::node_index);
-  const uint32_t first_index = rules_.front().node_index;
-  rule_numbers_.resize(rules_.back().node_index - first_index + 2);  // The last element is for all other nodes.
-  for (size_t index = 0; index < rules_.size(); ++index)
-    rule_numbers_[rules_[index].node_index - first_index] = index + 1;
+void add_node_rows(const RowPaths& paths, NodePath node, size_t first_word, std::span<uint64_t> rows) {
+  HWY_DYNAMIC_DISPATCH(match_paths)(paths, node, first_word, rows);
 }
 
-void ColumnRouter::route_rows(std::span<const uint16_t> bins, uint32_t* row_nodes) const {
-  if (rule_numbers_.empty()) return HWY_DYNAMIC_DISPATCH(compare_nodes)(rules_, missing_bin_, bins, row_nodes);
-  HWY_DYNAMIC_DISPATCH(look_up_nodes)(rules_, rule_numbers_, missing_bin_, bins, row_nodes);
+void add_right_rows(const BinChunk& bins, BinSplit split, uint16_t missing_bin, const uint64_t* rows,
+                    uint64_t* right_rows) {
+  HWY_DYNAMIC_DISPATCH(compare_bins)(bins.data(), split, missing_bin, rows, right_rows);
 }
 
 }  // namespace exactsplit

@@ -409,6 +409,14 @@ std::shared_ptr<void> BinSource::import_blocks(RowRange shard, ColumnSpan column
   return pins;
 }
 
+std::shared_ptr<void> BinSource::pin_blocks(RowRange shard, const ManifestColumn& column) const {
+  const BlockColumn stored = describe_column(column);
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  const auto pins = std::make_shared<std::vector<SharedBuffer>>();
+  for (const Piece& piece : pieces->pieces) pins->push_back(blocks_.pin_block(piece, stored));
+  return pins;
+}
+
 std::string BinSource::compute_rules_digest(ColumnSpan columns) const {
   ByteWriter writer;
   writer.write_string(compute_class_rules_digest(context_));

@@ -169,10 +169,22 @@ SharedBuffer BlockTable::import_block(const Piece& piece, const BlockColumn& col
   const auto buffer = std::make_shared<Buffer>(copy_to_buffer(*context_.cache, content));
   const bool is_complete =
       Block(buffer, piece.rows.size(), column.column->get_bin_count()).get_description().unverified_rows.empty();
-  SharedBuffer kept = insert_block(piece, column, std::move(*buffer), is_complete);
+  return add_pin(get_key(piece, piece.rows, column, is_complete),
+                 insert_block(piece, column, std::move(*buffer), is_complete));
+}
+
+SharedBuffer BlockTable::pin_block(const Piece& piece, const BlockColumn& column) const {
+  for (const bool is_complete : {true, false}) {
+    const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete);
+    if (const std::optional<PieceBlock> found = rows ? load_block(piece, *rows, column, is_complete) : std::nullopt)
+      return add_pin(get_key(piece, *rows, column, is_complete), found->block.get_content());
+  }
+  return nullptr;
+}
+
+SharedBuffer BlockTable::add_pin(const BlockKey& key, const SharedBuffer& content) const {
   // The pin has its own reference count, because the cache may hold the content for longer.
-  SharedBuffer pin(std::make_shared<SharedBuffer>(kept), kept.get());
-  const BlockKey key = get_key(piece, piece.rows, column, is_complete);
+  SharedBuffer pin(std::make_shared<SharedBuffer>(content), content.get());
   const std::lock_guard lock(mutex_);
   std::erase_if(imports_, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<const Buffer>& entry = imports_[key.stripe + key.column];

@@ -56,6 +56,9 @@ class BlockTable {
   // Like insert_block, for a block from another member. It can be found while the result is held, even without room.
   // Throws kInternal if it is malformed.
   SharedBuffer import_block(const Piece& piece, const BlockColumn& column, ByteView content) const;
+  // Loads the block that contains_block finds, which then can be found while the result is held. Returns null if there
+  // is none, or if it is corrupt.
+  [[nodiscard]] SharedBuffer pin_block(const Piece& piece, const BlockColumn& column) const;
 
   // Records this job's search of the piece's stripe. Returns whether an earlier one had the same edges.
   [[nodiscard]] bool record_search(const Piece& piece) const;
@@ -63,6 +66,7 @@ class BlockTable {
  private:
   [[nodiscard]] BlockKey get_key(const Piece& piece, RowRange rows, const BlockColumn& column, bool is_complete) const;
   [[nodiscard]] SharedBuffer find_import(const BlockKey& key) const;
+  [[nodiscard]] SharedBuffer add_pin(const BlockKey& key, const SharedBuffer& content) const;
   [[nodiscard]] bool contains_content(const BlockKey& key) const;
   [[nodiscard]] SharedBuffer find_content(const BlockKey& key) const;
   void erase_content(const BlockKey& key) const;

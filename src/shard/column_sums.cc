@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <functional>
+#include <numeric>
 #include <optional>
 #include <tuple>
 #include <utility>
 
+#include "common/hash.h"
 #include "counting/fingerprint.h"
 #include "input/dataset.h"
 #include "shard/shared_tasks.h"
@@ -15,6 +18,39 @@ namespace exactsplit {
 namespace {
 
 constexpr std::string_view kAnchorsType = "anchors";
+constexpr std::string_view kSharedAnchorsType = "shared_anchors";
+constexpr std::string_view kKnownSumsType = "known_sums";
+
+// Sums the cell hashes of each piece of a shard.
+class PieceSummer {
+ public:
+  PieceSummer(std::span<const uint64_t> piece_sizes, const uint16_t* anchors)
+      : piece_sizes_(piece_sizes), anchors_(anchors) {}
+
+  void add_bins(std::span<const uint16_t> bins) {
+    while (!bins.empty()) {
+      if (row_count_ == piece_end_) {
+        if (sums_.size() == piece_sizes_.size()) throw_internal("cannot sum more than {} rows", row_count_);
+        piece_end_ += piece_sizes_[sums_.size()];
+        sums_.push_back(0);
+      }
+      const size_t count = std::min(bins.size(), piece_end_ - row_count_);
+      sums_.back() += sum_cell_hashes(bins.first(count), anchors_ + row_count_);
+      row_count_ += count;
+      bins = bins.subspan(count);
+    }
+  }
+
+  [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
+  [[nodiscard]] const std::vector<uint64_t>& get_sums() const { return sums_; }
+
+ private:
+  std::span<const uint64_t> piece_sizes_;
+  const uint16_t* anchors_;
+  uint64_t row_count_ = 0;
+  uint64_t piece_end_ = 0;
+  std::vector<uint64_t> sums_;
+};
 
 }  // namespace
 
@@ -96,40 +132,41 @@ class ColumnSums::Anchors {
   std::vector<uint8_t> strata_;
 };
 
-// The sums of one shard that were computed, by column index.
-class ColumnSums::KnownSums {
- public:
-  explicit KnownSums(size_t column_count) : successors_(column_count) {}
-
-  [[nodiscard]] uint64_t get_memory_size() const { return successors_.size() * sizeof(uint64_t); }
-  [[nodiscard]] std::optional<uint64_t> find_sum(size_t index) const {
-    const uint64_t successor = successors_[index];
-    return successor == 0 ? std::nullopt : std::optional(successor - 1);
-  }
-  void set_sum(size_t index, uint64_t sum) { successors_[index] = sum + 1; }
-
- private:
-  std::vector<std::atomic<uint64_t>> successors_;  // The sum plus 1, or 0 if it is unknown.
-};
-
 ColumnSums::ColumnSums(const BinSource& source, std::vector<const ManifestColumn*> columns)
     : source_(source),
       cache_(*source.get_context().cache),
       columns_(std::move(columns)),
       anchor_columns_(select_anchor_columns(columns_)),
-      digest_(source.compute_rules_digest(columns_)) {}
+      digest_(source.compute_rules_digest(anchor_columns_)),
+      shared_anchors_(source, std::string(kSharedAnchorsType), std::bind_front(&ColumnSums::encode_anchors, this)) {
+  for (const ManifestColumn* column : columns_)
+    column_keys_.push_back(
+        compute_checksum(fmt::format("{}/{}/{}", get_name(column->kind), column->sha256, column->name)));
+}
 
-ColumnSums::~ColumnSums() { cache_.erase_entries_with_prefix(source_.get_state_prefix(kAnchorsType)); }
+ColumnSums::~ColumnSums() {
+  for (const std::string_view type : {kAnchorsType, kSharedAnchorsType})
+    cache_.erase_entries_with_prefix(source_.get_state_prefix(type));
+  for (const RowRange shard : summed_shards_) {
+    if (const auto sums = cache_.find_object<KnownSums>(source_.get_state_key(kKnownSumsType, shard)))
+      sums->store_sums();
+  }
+  cache_.erase_entries_with_prefix(source_.get_state_prefix(kKnownSumsType));
+}
 
 size_t ColumnSums::find_column_index(const ManifestColumn& column) const {
   return std::ranges::lower_bound(columns_, column.name, {}, &ManifestColumn::name) - columns_.begin();
 }
 
-CacheKey ColumnSums::get_sums_key(RowRange shard) const {
-  return {fmt::format("column_sums/{}/{}", digest_, source_.get_context().dataset->identify_rows(shard)->digest)};
+std::shared_ptr<KnownSums> ColumnSums::get_known_sums(RowRange shard) const {
+  return cache_.find_or_create_object<KnownSums>(
+      source_.get_state_key(kKnownSumsType, shard), [&]() -> SizedObject<KnownSums> {
+        const auto sums = std::make_shared<KnownSums>(source_.get_context(), shard, digest_, column_keys_);
+        return {sums, sums->get_memory_size()};
+      });
 }
 
-std::shared_ptr<const ColumnSums::Anchors> ColumnSums::get_anchors(RowRange shard) const {
+std::shared_ptr<const uint16_t> ColumnSums::build_anchors(RowRange shard) const {
   const auto anchors =
       cache_.find_or_create_object<Anchors>(source_.get_state_key(kAnchorsType, shard), [&]() -> SizedObject<Anchors> {
         const auto created =
@@ -137,38 +174,62 @@ std::shared_ptr<const ColumnSums::Anchors> ColumnSums::get_anchors(RowRange shar
         return {created, created->get_memory_size()};
       });
   anchors->build_anchors(source_, shard, anchor_columns_);
-  return anchors;
+  return {anchors, anchors->get_values()};
+}
+
+Bytes ColumnSums::encode_anchors(RowRange shard) const {
+  return {reinterpret_cast<const char*>(build_anchors(shard).get()), shard.size() * sizeof(uint16_t)};
+}
+
+std::shared_ptr<const uint16_t> ColumnSums::get_anchors(RowRange shard) const {
+  if (!get_exchange(source_.get_context()).is_remote({shard})) return build_anchors(shard);
+  const std::shared_ptr<const Bytes> anchors = shared_anchors_.get_array(shard);
+  if (anchors->size() != shard.size() * sizeof(uint16_t))
+    throw_internal("cannot decode anchors: {} bytes, expected {}", anchors->size(), shard.size() * sizeof(uint16_t));
+  return {anchors, reinterpret_cast<const uint16_t*>(anchors->data())};
+}
+
+void ColumnSums::prefetch_anchors(RowRange shard, RowRange next_shard, ColumnSpan columns) const {
+  for (const RowRange rows : {shard, next_shard}) {
+    if (rows.empty() || !get_exchange(source_.get_context()).is_remote({rows})) continue;
+    const std::shared_ptr<const KnownSums> known_sums = get_known_sums(rows);
+    const auto is_known = [&](const ManifestColumn* column) {
+      return known_sums->find_sum(find_column_index(*column)).has_value();
+    };
+    if (!std::ranges::all_of(columns, is_known)) shared_anchors_.prefetch_array(rows);
+  }
 }
 
 std::vector<uint64_t> ColumnSums::observe_columns(RowRange shard, ColumnSpan columns,
                                                   const TileReader& read_tile) const {
-  const auto known_sums = cache_.find_or_create_object<KnownSums>(get_sums_key(shard), [&]() -> SizedObject<KnownSums> {
-    const auto created = std::make_shared<KnownSums>(columns_.size());
-    return {created, created->get_memory_size()};
-  });
+  const std::shared_ptr<KnownSums> known_sums = get_known_sums(shard);
   std::vector<uint64_t> sums(columns.size());
-  std::vector<uint64_t> row_counts(columns.size());
+  std::vector<std::optional<PieceSummer>> summers(columns.size());
   std::vector<BinConsumer> observers(columns.size());
-  std::shared_ptr<const Anchors> anchors;
+  std::shared_ptr<const uint16_t> anchors;
   for (size_t index = 0; index < columns.size(); ++index) {
     if (const std::optional<uint64_t> sum = known_sums->find_sum(find_column_index(*columns[index]))) {
       sums[index] = *sum;
       continue;
     }
     if (!anchors) anchors = get_anchors(shard);
-    observers[index] = [&sum = sums[index], &row = row_counts[index], &anchors](std::span<const uint16_t> bins) {
-      sum += sum_cell_hashes(bins, anchors->get_values() + std::exchange(row, row + bins.size()));
-    };
+    observers[index] =
+        std::bind_front(&PieceSummer::add_bins, &summers[index].emplace(known_sums->get_piece_sizes(), anchors.get()));
   }
   read_tile(observers);
+  if (!anchors) return sums;
   for (size_t index = 0; index < columns.size(); ++index) {
-    if (!observers[index]) continue;
-    if (row_counts[index] != shard.size()) {
-      throw_internal("cannot sum column {:?}: read {} rows, expected {}", columns[index]->name, row_counts[index],
+    const std::optional<PieceSummer>& summer = summers[index];
+    if (!summer) continue;
+    if (summer->get_row_count() != shard.size()) {
+      throw_internal("cannot sum column {:?}: read {} rows, expected {}", columns[index]->name, summer->get_row_count(),
                      shard.size());
     }
-    known_sums->set_sum(find_column_index(*columns[index]), sums[index]);
+    known_sums->set_sums(find_column_index(*columns[index]), summer->get_sums());
+    sums[index] = std::reduce(summer->get_sums().begin(), summer->get_sums().end());
   }
+  const std::scoped_lock lock(mutex_);
+  summed_shards_.insert(shard);
   return sums;
 }
 
@@ -182,11 +243,10 @@ std::vector<uint64_t> ColumnSums::compute_sums(RowRange shard, ColumnSpan column
 
 ColumnReads ColumnSums::list_reads(RowRange shard, ColumnSpan columns) const {
   std::vector<const ManifestColumn*> unknown_columns(columns.begin(), columns.end());
-  if (const auto known_sums = cache_.find_object<KnownSums>(get_sums_key(shard))) {
-    std::erase_if(unknown_columns, [&](const ManifestColumn* column) {
-      return known_sums->find_sum(find_column_index(*column)).has_value();
-    });
-  }
+  const std::shared_ptr<const KnownSums> known_sums = get_known_sums(shard);
+  std::erase_if(unknown_columns, [&](const ManifestColumn* column) {
+    return known_sums->find_sum(find_column_index(*column)).has_value();
+  });
   return source_.list_reads(shard, unknown_columns);
 }
 

@@ -2,10 +2,14 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "shard/bin_source.h"
+#include "shard/known_sums.h"
+#include "shard/shared_row_array.h"
 
 namespace exactsplit {
 
@@ -14,8 +18,9 @@ namespace exactsplit {
 std::vector<const ManifestColumn*> select_anchor_columns(ColumnSpan columns);
 
 // Computes the column sums of fingerprint version 2 over shards. A sum needs only its column and the shard's anchors,
-// which any worker builds from the classes and the anchor columns. The cache keeps the anchors while this object
-// exists, and the sums for later jobs. Methods throw as Dataset's reads do. Thread-safe.
+// which the shard's member builds from the classes and the anchor columns. The cache keeps the anchors while this
+// object exists, and its destructor stores the sums for later jobs. Create and destroy it only between steps. Methods
+// throw as Dataset's reads do, and StepCancelledError. Thread-safe.
 class ColumnSums {
  public:
   // `source` and the job's `columns`, which are in name order, must outlive this object.
@@ -27,6 +32,9 @@ class ColumnSums {
   [[nodiscard]] const BinSource& get_source() const { return source_; }
   // Returns the index of `column` among the job's columns.
   [[nodiscard]] size_t find_column_index(const ManifestColumn& column) const;
+
+  // Starts to fetch the anchors of the shards, either of which may be empty, unless the sums of `columns` are known.
+  void prefetch_anchors(RowRange shard, RowRange next_shard, ColumnSpan columns) const;
 
   // Passes the bins of all rows of each column to its element of `observers`, unless that is empty.
   using TileReader = std::function<void(std::span<const BinConsumer> observers)>;
@@ -40,16 +48,21 @@ class ColumnSums {
 
  private:
   class Anchors;
-  class KnownSums;
 
-  [[nodiscard]] CacheKey get_sums_key(RowRange shard) const;
-  [[nodiscard]] std::shared_ptr<const Anchors> get_anchors(RowRange shard) const;
+  [[nodiscard]] std::shared_ptr<KnownSums> get_known_sums(RowRange shard) const;
+  [[nodiscard]] std::shared_ptr<const uint16_t> build_anchors(RowRange shard) const;
+  [[nodiscard]] Bytes encode_anchors(RowRange shard) const;
+  [[nodiscard]] std::shared_ptr<const uint16_t> get_anchors(RowRange shard) const;
 
   const BinSource& source_;
   JobCache& cache_;
   std::vector<const ManifestColumn*> columns_;
   std::vector<const ManifestColumn*> anchor_columns_;
-  std::string digest_;  // Of everything but the shard that determines the sums.
+  std::string digest_;  // Of everything but the rows and the column that determines a sum.
+  std::vector<uint64_t> column_keys_;
+  mutable SharedRowArray shared_anchors_;
+  mutable std::mutex mutex_;
+  mutable std::set<RowRange> summed_shards_;
 };
 
 // Column sums follow the rest of a tile's partial, in 8 bytes each.

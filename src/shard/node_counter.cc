@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <utility>
 
 #include "encoding/histogram_view.h"
 #include "model/job.h"
-#include "shard/shard_router.h"
 #include "shard/shared_tasks.h"
 
 namespace exactsplit {
@@ -18,25 +18,116 @@ constexpr size_t kBlocksPerThread = 4;
 // Of a thread's scratch memory, for each row of its largest shard.
 constexpr size_t kCounterBytesPerRow = 8;
 
+// With more planes, a row's node takes 4 bytes.
+constexpr uint32_t kMaxNarrowPlaneCount = 8;
+// A builder's requests for its next shards may have replies of up to this share of the cache.
+constexpr uint64_t kPrefetchCacheDivisor = 32;
+
+// The class and the node of each row of a shard, from which segments are built.
+class RowKeys {
+ public:
+  // `histogram_indices` is by node index.
+  RowKeys(RoutedRows rows, size_t row_count, const TreePaths& tree, bool needs_leaves,
+          std::vector<uint32_t> histogram_indices, JobCache& cache)
+      : rows_(std::move(rows)),
+        row_count_(row_count),
+        plane_count_(needs_leaves ? tree.get_plane_count() : tree.get_root_plane_count()),
+        histogram_indices_(std::move(histogram_indices)),
+        classes_(cache.allocate_buffer(count_plane_words(row_count) * kPlaneWordBits)) {
+    if (plane_count_ == 0) return;
+    if (plane_count_ > kMaxNarrowPlaneCount) {
+      decoder_.emplace(tree, plane_count_);
+    } else {
+      // The code of a row's path serves as its node.
+      std::vector<uint32_t> indices = tree.list_code_nodes(plane_count_);
+      for (uint32_t& index : indices) index = histogram_indices_[index];
+      histogram_indices_ = std::move(indices);
+    }
+    nodes_ = cache.allocate_buffer(classes_.size() * (decoder_ ? sizeof(uint32_t) : 1));
+  }
+
+  [[nodiscard]] size_t get_part_count() const {
+    return (count_plane_words(row_count_) + kPartWordCount - 1) / kPartWordCount;
+  }
+
+  void decode_part(size_t index) {
+    const Range words{index * kPartWordCount, std::min((index + 1) * kPartWordCount, count_plane_words(row_count_))};
+    const size_t first_row = words.begin * kPlaneWordBits;
+    rows_.classes.read_classes(words, &classes_.get_span<uint8_t>()[first_row]);
+    if (decoder_) {
+      decoder_->read_nodes(rows_.paths, words, &nodes_.get_span<uint32_t>()[first_row]);
+    } else if (plane_count_ > 0) {
+      combine_planes(std::span(rows_.paths.planes).first(plane_count_), words, &nodes_.get_span<uint8_t>()[first_row]);
+    }
+  }
+
+  [[nodiscard]] SegmentInput get_input(std::span<const uint16_t> table_indices, uint32_t class_count) const {
+    SegmentInput input{.row_classes = classes_.get_span<uint8_t>().first(row_count_),
+                       .histogram_indices = histogram_indices_,
+                       .table_indices = table_indices,
+                       .class_count = class_count};
+    if (decoder_) {
+      input.row_nodes = nodes_.get_span<uint32_t>().first(row_count_);
+    } else if (plane_count_ > 0) {
+      input.narrow_row_nodes = nodes_.get_span<uint8_t>().first(row_count_);
+    }
+    return input;
+  }
+
+ private:
+  static constexpr size_t kPartWordCount = 64 * kChunkWordCount;
+
+  RoutedRows rows_;
+  size_t row_count_;
+  uint32_t plane_count_;
+  std::vector<uint32_t> histogram_indices_;
+  std::optional<NodeDecoder> decoder_;
+  Buffer classes_;
+  Buffer nodes_;
+};
+
 struct SharedSegments {
-  explicit SharedSegments(const SegmentInput& input) : segments(input) {}
+  SharedSegments(RowKeys row_keys, std::vector<uint16_t> tables, uint32_t class_count)
+      : keys(std::move(row_keys)),
+        part_count(keys->get_part_count()),
+        table_indices(std::move(tables)),
+        input(keys->get_input(table_indices, class_count)),
+        estimated_bytes(RowSegments::estimate_memory_size(input)),
+        segments(input),
+        block_count(segments.get_block_count()) {}
 
   // Concurrent callers share the work.
-  void build_segments(const SegmentInput& input, const std::function<void()>& charge_listed_rows) {
-    selection_tasks.run_tasks(segments.get_block_count(), [&](size_t index) { segments.select_block(input, index); });
+  void build_segments(const std::function<void()>& charge_memory) {
+    decoding_tasks.run_tasks(part_count, [&](size_t index) { keys->decode_part(index); });
+    selection_tasks.run_tasks(block_count, [&](size_t index) { segments.select_block(input, index); });
     layout_task.run_tasks(1, [&](size_t /*index*/) {
       segments.lay_out_segments(input);
-      charge_listed_rows();
+      keys.reset();
+      table_indices = std::vector<uint16_t>();
+      charge_memory();
     });
     is_complete = true;
   }
 
+  std::optional<RowKeys> keys;  // Until the segments are complete.
+  size_t part_count;
+  std::vector<uint16_t> table_indices;
+  SegmentInput input;
+  size_t estimated_bytes;
   RowSegments segments;
-  std::optional<Reservation> listed_row_charge;
+  size_t block_count;                 // A late caller must not read `segments` during their layout.
+  std::optional<Reservation> charge;  // Of the bytes beyond the estimate.
+  SharedTasks decoding_tasks;
   SharedTasks selection_tasks;
   SharedTasks layout_task;
   std::atomic<bool> is_complete = false;
 };
+
+// A root's rows need no routing.
+bool needs_leaves(const NodeBatch& nodes) {
+  return std::ranges::any_of(nodes.node_indices,
+                             [&](uint32_t index) { return (*nodes.tree)[index].id != kRootNodeId; });
+}
 
 std::vector<uint32_t> list_histogram_indices(const NodeBatch& nodes) {
   const Tree& tree = *nodes.tree;
@@ -60,7 +151,7 @@ std::vector<uint16_t> list_table_indices(const JobContext& context, const NodeBa
       // The counts of a stratum that lacks a treatment have other class indices.
       const uint64_t row_count =
           node.counts->size() == class_count ? (*node.counts)[class_index] : node.row_count / class_count;
-      task_row_counts.push_back(row_count * nodes.team_size / context.cluster.worker_count);
+      task_row_counts.push_back(row_count * nodes.row_group_width / context.cluster.worker_count);
     }
   }
   return assign_tables(task_row_counts, class_count, HistogramShape{1, nodes.max_bin_count}.get_stride(),
@@ -89,11 +180,17 @@ class NodeCounter::Builder final : public PartialBuilder {
         nodes_(std::move(nodes)),
         column_sums_(column_sums),
         sums_(columns.size()),
+        block_fetcher_(owner.block_transfer_, columns),
         accumulator_(owner.statistic_.create_accumulator(list_bin_counts(columns),
                                                          get_max_counter_bytes(owner.source_.get_context()),
                                                          choose_code(owner.source_.get_context()))) {}
 
+  void announce_shards(std::span<const RowRange> shards) override { unrequested_shards_ = shards; }
+
   std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) override {
+    prefetch_row_state(shard);
+    if (column_sums_ != nullptr) column_sums_->prefetch_anchors(shard, next_shard, columns_);
+    block_fetcher_.request_blocks(shard, next_shard);
     const BinSource& source = owner_.source_;
     const bool is_last = next_shard.empty();
     if (first_shard_.empty()) first_shard_ = shard;
@@ -101,6 +198,7 @@ class NodeCounter::Builder final : public PartialBuilder {
       source.prefetch_column(is_last ? first_shard_ : next_shard, *column);
     }
     const std::shared_ptr<const RowSegments> segments = owner_.get_segments(shard, nodes_);
+    block_fetcher_.receive_blocks();
     std::optional<Bytes> partial;
     const auto count_columns = [&](std::span<const BinConsumer> observers) {
       partial = accumulator_->add_shard(*segments, is_last, [&](size_t index, const BinConsumer& consume) {
@@ -121,6 +219,23 @@ class NodeCounter::Builder final : public PartialBuilder {
   std::optional<Bytes> flush() override { return append_sums(accumulator_->flush()); }
 
  private:
+  // The shards' members then work at the same time, and while this thread counts.
+  void prefetch_row_state(RowRange shard) {
+    const JobContext& context = owner_.source_.get_context();
+    const uint64_t bits_per_row = 2 + owner_.router_.get_tree_paths().get_plane_count();
+    const size_t window_size = std::max<uint64_t>(
+        2, context.cluster.cache_bytes / kPrefetchCacheDivisor * 8 / (bits_per_row * context.cluster.shard_rows));
+    if (const auto position = std::ranges::find(requested_shards_, shard); position != requested_shards_.end())
+      requested_shards_.erase(requested_shards_.begin(), position);
+    for (; requested_shards_.size() < window_size && !unrequested_shards_.empty();
+         unrequested_shards_ = unrequested_shards_.subspan(1)) {
+      const RowRange next_shard = requested_shards_.emplace_back(unrequested_shards_.front());
+      if (context.cluster.worker_count > 1 &&
+          !context.cache->contains_entry(owner_.get_segments_key(next_shard, nodes_)))
+        owner_.router_.prefetch_rows(next_shard, needs_leaves(nodes_));
+    }
+  }
+
   std::optional<Bytes> append_sums(std::optional<Bytes> partial) {
     if (!partial || column_sums_ == nullptr) return partial;
     return append_column_sums(*partial, std::exchange(sums_, std::vector<uint64_t>(columns_.size())));
@@ -133,45 +248,56 @@ class NodeCounter::Builder final : public PartialBuilder {
   NodeBatch nodes_;
   const ColumnSums* column_sums_;
   std::vector<uint64_t> sums_;  // Of the shards that accumulator_ holds.
+  std::deque<RowRange> requested_shards_;
+  std::span<const RowRange> unrequested_shards_;
+  BlockFetcher block_fetcher_;
   std::unique_ptr<TileAccumulator> accumulator_;
 };
+
+NodeCounter::NodeCounter(const BinSource& source, const Statistic& statistic, const TreePointer& tree,
+                         ColumnSpan columns)
+    : source_(source),
+      statistic_(statistic),
+      router_(source, tree),
+      block_transfer_(source, "counter", {columns.begin(), columns.end()}) {}
 
 NodeCounter::~NodeCounter() {
   source_.get_context().cache->erase_entries_with_prefix(source_.get_state_prefix(kSegmentsType));
 }
 
-std::shared_ptr<const RowSegments> NodeCounter::get_segments(RowRange shard, const NodeBatch& nodes) const {
-  JobCache& cache = *source_.get_context().cache;
+CacheKey NodeCounter::get_segments_key(RowRange shard, const NodeBatch& nodes) const {
   CacheKey key = source_.get_state_key(kSegmentsType, shard);
   key.name.append(reinterpret_cast<const char*>(nodes.node_indices.data()), std::span(nodes.node_indices).size_bytes());
+  return key;
+}
+
+std::shared_ptr<const RowSegments> NodeCounter::get_segments(RowRange shard, const NodeBatch& nodes) const {
+  const JobContext& context = source_.get_context();
+  JobCache& cache = *context.cache;
+  const CacheKey key = get_segments_key(shard, nodes);
   auto state = cache.find_object<SharedSegments>(key);
   if (state && state->is_complete) return {state, &state->segments};
 
-  const bool has_all_rows = nodes.tree->list_roots().size() == 1 &&
-                            std::ranges::all_of(nodes.node_indices, [](uint32_t index) { return index == 0; });
-  const std::shared_ptr<ShardRouter> router = has_all_rows ? nullptr : get_router(source_, shard);
-  const std::shared_ptr<const RowClasses> classes = source_.get_classes(shard);
-  const std::vector<uint32_t> histogram_indices = list_histogram_indices(nodes);
-  const std::vector<uint16_t> table_indices = list_table_indices(source_.get_context(), nodes);
-  const SegmentInput input{.row_classes = *classes,
-                           .row_nodes = router ? router->route_rows(source_, nodes.tree) : std::span<const uint32_t>(),
-                           .histogram_indices = histogram_indices,
-                           .table_indices = table_indices,
-                           .class_count = source_.get_context().job->settings.get_class_count()};
-  const auto create_state = [&]() -> SizedObject<SharedSegments> {
-    return {std::make_shared<SharedSegments>(input), RowSegments::estimate_memory_size(input)};
-  };
-  state = nodes.is_shared ? cache.find_or_create_object<SharedSegments>(key, create_state) : create_state().object;
-  const auto charge_listed_rows = [&] {
+  if (!state) {
+    RoutedRows rows = router_.route_rows(shard, needs_leaves(nodes));
+    const auto create_state = [&]() -> SizedObject<SharedSegments> {
+      RowKeys keys(std::move(rows), source_.count_rows(shard), router_.get_tree_paths(), needs_leaves(nodes),
+                   list_histogram_indices(nodes), cache);
+      const auto created = std::make_shared<SharedSegments>(std::move(keys), list_table_indices(context, nodes),
+                                                            context.job->settings.get_class_count());
+      return {created, created->estimated_bytes};
+    };
+    state = nodes.is_shared ? cache.find_or_create_object<SharedSegments>(key, create_state) : create_state().object;
+  }
+  const auto charge_memory = [&] {
     if (!nodes.is_shared) return;
-    const size_t estimate = RowSegments::estimate_memory_size(input);
-    state->listed_row_charge = cache.try_reserve(std::max(estimate, state->segments.get_memory_size()) - estimate);
-    if (!state->listed_row_charge) cache.erase_entry(key);
+    state->charge =
+        cache.try_reserve(std::max(state->estimated_bytes, state->segments.get_memory_size()) - state->estimated_bytes);
+    if (!state->charge) cache.erase_entry(key);
   };
   // No other task helps with unshared segments, so idle threads do.
-  const size_t thread_count = nodes.is_shared ? 1 : 1 + state->segments.get_block_count() / kBlocksPerThread;
-  source_.get_context().task_runner->run_parallel(
-      thread_count, [&](size_t /*index*/) { state->build_segments(input, charge_listed_rows); });
+  const size_t thread_count = nodes.is_shared ? 1 : 1 + state->block_count / kBlocksPerThread;
+  context.task_runner->run_parallel(thread_count, [&](size_t /*index*/) { state->build_segments(charge_memory); });
   return {state, &state->segments};
 }
 

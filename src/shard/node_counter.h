@@ -7,7 +7,9 @@
 #include "counting/row_segments.h"
 #include "counting/statistic.h"
 #include "shard/bin_source.h"
+#include "shard/block_transfer.h"
 #include "shard/column_sums.h"
+#include "shard/shard_router.h"
 #include "shard/tree.h"
 
 namespace exactsplit {
@@ -18,14 +20,15 @@ struct NodeBatch {
   uint32_t max_bin_count = 0;          // Of the columns of all tiles.
   bool is_shared = false;  // Other tiles count the same nodes, so their segments are cached until the step ends.
   Reuse reuse = Reuse::kExpected;
-  uint32_t team_size = 1;  // A task counts the rows of this many members.
+  uint32_t row_group_width = 1;  // A task counts the rows of this many members.
 };
 
-// Counts the rows of tree nodes in shards, for one step. All calls must pass the same tree. Thread-safe.
+// Counts the rows of tree nodes in shards, for one step. Create and destroy it only between steps. Thread-safe.
 class NodeCounter {
  public:
-  // The arguments must outlive the counter. `source` has one counter at a time.
-  NodeCounter(const BinSource& source, const Statistic& statistic) : source_(source), statistic_(statistic) {}
+  // `source` and `statistic` must outlive the counter, and `source` has one at a time. Builders count some of `columns`
+  // by nodes of `tree`.
+  NodeCounter(const BinSource& source, const Statistic& statistic, const TreePointer& tree, ColumnSpan columns);
   NodeCounter(const NodeCounter&) = delete;
   NodeCounter& operator=(const NodeCounter&) = delete;
   ~NodeCounter();
@@ -39,10 +42,13 @@ class NodeCounter {
  private:
   class Builder;
 
+  [[nodiscard]] CacheKey get_segments_key(RowRange shard, const NodeBatch& nodes) const;
   [[nodiscard]] std::shared_ptr<const RowSegments> get_segments(RowRange shard, const NodeBatch& nodes) const;
 
   const BinSource& source_;
   const Statistic& statistic_;
+  mutable ShardRouter router_;
+  mutable BlockTransfer block_transfer_;
 };
 
 }  // namespace exactsplit

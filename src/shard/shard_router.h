@@ -1,40 +1,77 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "shard/bin_source.h"
-#include "shard/striped_lock.h"
-#include "shard/tree.h"
+#include "shard/class_planes.h"
+#include "shard/shared_row_array.h"
+#include "shard/tree_paths.h"
+#include "step/member_exchange.h"
 
 namespace exactsplit {
 
-// The leaf of each row of one shard. It follows the job from tree to tree, and applies only the splits that differ.
-class ShardRouter {
- public:
-  ShardRouter(const BinSource& source, RowRange shard);
-
-  [[nodiscard]] uint64_t get_memory_size() const { return row_nodes_.capacity(); }
-
-  // Returns the node index of each row's leaf in `tree`. Concurrent calls, which share the work, must pass the same
-  // tree. The result is valid until a call with another tree. Throws as Dataset's reads do.
-  std::span<const uint32_t> route_rows(const BinSource& source, const TreePointer& tree);
-
- private:
-  struct Update;
-
-  std::shared_ptr<Update> get_update(const TreePointer& tree);
-
-  RowRange shard_;
-  Buffer row_nodes_;
-  StripedLock stripes_;
-  std::mutex update_mutex_;
-  std::shared_ptr<Update> update_;  // The latest, which may be incomplete.
+// The class and the path of each row of a shard, in counting order. It is valid until the step ends.
+struct RoutedRows {
+  ClassPlanes classes;
+  RowPaths paths;
+  std::shared_ptr<const void> path_owner;
 };
 
-// Returns the job's cached router of `shard`.
-std::shared_ptr<ShardRouter> get_router(const BinSource& source, RowRange shard);
+// Finds the classes and leaves of shards in the tree of one step (journal/distributed-routing.md).
+//
+// The cache keeps a bit for each row and level from step to step, so only new splits are applied. The shard's member
+// applies them. For a column of which it has no blocks, it asks a holder, which answers if it has the blocks and the
+// node's rows. Other members fetch the classes and the new splits' bits from the shard's member. Whatever gets no
+// answer is computed from the input.
+//
+// Create and destroy it only between steps. Methods throw as Dataset's reads do, and StepCancelledError. Thread-safe.
+class ShardRouter {
+ public:
+  // `source` must outlive the router, and has one at a time.
+  ShardRouter(const BinSource& source, TreePointer tree);
+  ~ShardRouter();
+
+  [[nodiscard]] const TreePaths& get_tree_paths() const { return tree_; }
+
+  // Returns the rows with the paths to their roots, or if `needs_leaves` to their leaves. Concurrent calls share the
+  // work.
+  [[nodiscard]] RoutedRows route_rows(RowRange shard, bool needs_leaves);
+
+  // Sends the first requests of route_rows. Their replies are held, uncharged, until that is called.
+  void prefetch_rows(RowRange shard, bool needs_leaves);
+
+ private:
+  class ShardPaths;
+  struct ColumnUpdate;
+  struct LevelUpdate;
+  struct Update;
+
+  [[nodiscard]] CacheKey get_paths_key(RowRange shard) const;
+  [[nodiscard]] std::shared_ptr<ShardPaths> get_paths(RowRange shard) const;
+  [[nodiscard]] std::shared_ptr<Update> start_update(RowRange shard);
+  void request_splits(RowRange shard, LevelUpdate& level) const;
+  void apply_level(RowRange shard, const RowPaths& paths, LevelUpdate& level, ShardPaths& target) const;
+  void apply_member_reply(RowRange shard, const RowPaths& paths, ByteView reply, Update& update) const;
+  [[nodiscard]] Bytes serve_paths(RowRange shard, ByteView argument);
+  [[nodiscard]] std::optional<Bytes> serve_split(RowRange shard, ByteView argument) const;
+
+  const BinSource& source_;
+  JobCache& cache_;
+  MemberExchange& exchange_;
+  TreePaths tree_;
+  SharedRowArray classes_;
+  ExchangeMethod paths_method_;
+  ExchangeMethod split_method_;
+  std::mutex mutex_;
+  std::map<RowRange, std::shared_ptr<Update>> updates_;  // Those that have started and are incomplete.
+  std::shared_ptr<void> paths_registration_;
+  std::shared_ptr<void> split_registration_;
+};
 
 }  // namespace exactsplit

@@ -18,6 +18,10 @@ RELAY_TARGETS = 18
 STEAL_REQUEST = 19
 STEAL_REPLY = 20
 RELEASE = 100
+# Pseudo-fields of the frames in src/worker/exchange/exchange_header.cc.
+EXCHANGE_PREFIX = b"\0X"
+EXCHANGE_METHOD = 98
+EXCHANGE_KIND = 99
 
 
 def read_varint(stream):
@@ -32,6 +36,16 @@ def read_bytes(stream, size):
     return bytes(next(stream) for _ in range(size))
 
 
+def parse_exchange_header(stream):
+    kind = next(stream)
+    read_bytes(stream, read_varint(stream))
+    epoch = read_varint(stream)
+    step_index, _ = struct.unpack("<IQ", read_bytes(stream, 12))
+    read_varint(stream)
+    method = read_bytes(stream, read_varint(stream)).decode()
+    return {EPOCH: epoch, STEP_INDEX: step_index, EXCHANGE_METHOD: method, EXCHANGE_KIND: kind}
+
+
 @dataclass
 class Frame:
     sender: str  # The API addresses of the two workers.
@@ -42,6 +56,8 @@ class Frame:
 
     def parse_header(self):
         """Returns the protobuf fields by number. The value of a length-delimited field is its length."""
+        if self.header.startswith(EXCHANGE_PREFIX):
+            return parse_exchange_header(iter(self.header[len(EXCHANGE_PREFIX) :]))
         fields = {}
         stream = iter(self.header)
         with contextlib.suppress(StopIteration):

@@ -13,6 +13,7 @@
 #include "input/dataset.h"
 #include "jobs/apply/output_timeout.h"
 #include "model/job.h"
+#include "shard/block_transfer.h"
 #include "step/counter_step.h"
 
 namespace exactsplit {
@@ -68,17 +69,20 @@ void run_uploads(const std::string& uri, const Volume& volume, const std::vector
 class PrepareBuilder final : public PartialBuilder {
  public:
   // `archive` may be null.
-  PrepareBuilder(const BinSource& source, const PrepareTile& tile, BlockArchive* archive,
+  PrepareBuilder(const BinSource& source, BlockTransfer& transfer, const PrepareTile& tile, BlockArchive* archive,
                  const std::string& archive_uri)
       : source_(source),
         blocks_(*source.get_context().blocks),
         tile_(tile),
+        fetcher_(transfer, tile.columns),
         archive_(archive),
         archive_uri_(archive_uri) {}
 
-  std::optional<Bytes> add_shard(RowRange shard, RowRange /*next_shard*/) override {
+  std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) override {
     for (const ManifestColumn* column : tile_.columns) source_.prefetch_column(shard, *column);
+    fetcher_.request_blocks(shard, next_shard);
     const auto prepare_blocks = [&] {
+      fetcher_.receive_blocks();
       for (const ManifestColumn* column : tile_.columns) source_.prepare_blocks(shard, *column);
     };
     std::vector<RecordedBlock> recorded;
@@ -145,6 +149,7 @@ class PrepareBuilder final : public PartialBuilder {
   const BinSource& source_;
   JobBlocks& blocks_;
   const PrepareTile& tile_;
+  BlockFetcher fetcher_;
   BlockArchive* archive_;
   const std::string& archive_uri_;
   bool has_shards_ = false;
@@ -160,7 +165,8 @@ class PrepareStep final : public Step {
         tiles_(plan_prepare_tiles(source.get_context(), columns)),
         archive_uri_(std::move(archive_uri)),
         archive_(archive_uri_.empty() ? nullptr : source.get_context().blocks->open_archive(archive_uri_)),
-        progress_(progress) {}
+        progress_(progress),
+        transfer_(source, "prepare", {columns.begin(), columns.end()}) {}
 
   [[nodiscard]] StepLayout get_layout() const override {
     StepLayout layout{"blocks", {}, progress_.begin, progress_.end};
@@ -176,8 +182,8 @@ class PrepareStep final : public Step {
 
   std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) override {
     const PrepareTile& tile = tiles_.at(task.tile_index);
-    return std::make_unique<PrepareBuilder>(source_, tile, tile.layout.is_second_copy ? nullptr : archive_.get(),
-                                            archive_uri_);
+    return std::make_unique<PrepareBuilder>(source_, transfer_, tile,
+                                            tile.layout.is_second_copy ? nullptr : archive_.get(), archive_uri_);
   }
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
@@ -204,6 +210,7 @@ class PrepareStep final : public Step {
   const std::string archive_uri_;
   const std::shared_ptr<BlockArchive> archive_;
   const ProgressRange progress_;
+  BlockTransfer transfer_;
 };
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include "jobs/train/fixed_tree.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
+#include <tuple>
 
 #include "common/canonical_json.h"
 #include "model/job.h"
@@ -41,25 +43,32 @@ FixedTree::FixedTree(const BinSource& source, const Manifest& manifest, StratumS
   tree_ = splits_.empty() ? roots_ : roots_->extend_tree(splits_);
 }
 
-std::vector<uint64_t> FixedTree::count_leaves(RowRange shard) const {
-  const std::shared_ptr<ShardRouter> router = get_router(source_, shard);
+std::vector<uint64_t> FixedTree::count_leaves(ShardRouter& router, RowRange shard) const {
   TaskRunner& task_runner = *source_.get_context().task_runner;
   task_runner.run_parallel(task_runner.get_thread_count(),
-                           [&](size_t /*index*/) { router->route_rows(source_, tree_); });
-  const std::span<const uint32_t> row_nodes = router->route_rows(source_, tree_);
-  const std::shared_ptr<const RowClasses> classes = source_.get_classes(shard);
+                           [&](size_t /*index*/) { std::ignore = router.route_rows(shard, /*needs_leaves=*/true); });
+  const RoutedRows rows = router.route_rows(shard, /*needs_leaves=*/true);
+  const NodeDecoder decoder(router.get_tree_paths(), router.get_tree_paths().get_plane_count());
   const size_t class_count = settings_.get_class_count();
   Counters counts(tree_->size() * class_count);
-  for (size_t row = 0; row < classes->size(); ++row) {
-    if ((*classes)[row] != kFilteredRowClass) ++counts[row_nodes[row] * class_count + (*classes)[row]];
+  std::array<uint8_t, kChunkRowCount> classes;
+  std::array<uint32_t, kChunkRowCount> node_indices;
+  const size_t word_count = count_plane_words(source_.count_rows(shard));
+  for (size_t word = 0; word < word_count; word += kChunkWordCount) {
+    rows.classes.read_classes({word, word + kChunkWordCount}, classes.data());
+    decoder.read_nodes(rows.paths, {word, word + kChunkWordCount}, node_indices.data());
+    for (size_t row = 0; row < kChunkRowCount; ++row) {
+      if (classes[row] < class_count) ++counts[node_indices[row] * class_count + classes[row]];
+    }
   }
   return counts;
 }
 
 std::unique_ptr<Step> FixedTree::create_step(double progress) const {
   if (splits_.empty()) return nullptr;
+  const auto router = std::make_shared<ShardRouter>(source_, tree_);
   return std::make_unique<CounterStep>("fixed splits", ProgressRange{progress, progress},
-                                       [this](RowRange shard) { return count_leaves(shard); });
+                                       [this, router](RowRange shard) { return count_leaves(*router, shard); });
 }
 
 void FixedTree::apply_decision(const ResultEntries& decision) {

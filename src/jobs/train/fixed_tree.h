@@ -11,6 +11,8 @@
 
 namespace exactsplit {
 
+class ShardRouter;
+
 // The nodes of tree.fixed_splits. One step counts them all, and reads only the features of their splits. Const methods
 // are thread-safe.
 class FixedTree {
@@ -33,7 +35,7 @@ class FixedTree {
 
  private:
   // Returns the class counts of each node of tree_, which are 0 except in leaves.
-  [[nodiscard]] std::vector<uint64_t> count_leaves(RowRange shard) const;
+  [[nodiscard]] std::vector<uint64_t> count_leaves(ShardRouter& router, RowRange shard) const;
   void check_split(const TreeNode& node) const;
 
   const BinSource& source_;

@@ -44,7 +44,7 @@ HistogramStep::HistogramStep(HistogramStepInput input)
       max_bin_count_(find_max_bin_count(input_.columns)),
       tiles_(plan_step_tiles(input_)),
       layout_(create_layout()),
-      counter_(input_.source, *statistic_) {}
+      counter_(input_.source, *statistic_, input_.tree, input_.columns) {}
 
 StepLayout HistogramStep::create_layout() const {
   StepLayout layout{input_.phase, std::vector<TileLayout>(tiles_.size()), input_.progress.begin, input_.progress.end};

@@ -77,8 +77,9 @@ class ConnectionPool::OutboundConnection final : public Connection {
     is_established_ = true;
     spawn_coroutine(wait_for_close());
     while (!queue_.empty()) {
-      const std::vector<Frame> batch = take_batch();
+      std::vector<Frame> batch = take_batch();
       co_await write_frames(batch);
+      batch.clear();
       if (queue_.empty() && !is_closed_) {
         idle_timer_.expires_after(state_.options.idle_timeout);
         co_await idle_timer_.async_wait(asio::as_tuple);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "common/bytes.h"
 #include "net/peer/transport.h"
@@ -13,6 +14,7 @@ constexpr size_t kFramePrefixSize = 24;
 struct Frame {
   Bytes header;
   Bytes payload;
+  std::shared_ptr<void> charge;  // As in Transport::send_frame.
 
   [[nodiscard]] size_t get_wire_size() const { return kFramePrefixSize + header.size() + payload.size(); }
 };

@@ -123,15 +123,17 @@ void Transport::start(WorkerIdentity identity, TransportCallbacks callbacks) {
   loops.exchange.start_thread("net-exchange");
 }
 
-void Transport::send_frame(const WorkerIdentity& peer, Channel channel, Bytes header, Bytes payload, uint64_t flow_id) {
+void Transport::send_frame(const WorkerIdentity& peer, Channel channel, Bytes header, Bytes payload, uint64_t flow_id,
+                           std::shared_ptr<void> charge) {
   validate_frame_size(header.size(), payload.size(), FrameLimits());
   const std::shared_lock lock(implementation_->loops_mutex);
   if (!implementation_->loops) return;
   ++implementation_->queued_frame_count;
   ChannelLoop& loop = implementation_->loops->get_loop(channel);
-  asio::post(loop.context, [&loop, peer, flow_id, frame = Frame{std::move(header), std::move(payload)}]() mutable {
-    loop.pool.send_frame(peer, flow_id, std::move(frame));
-  });
+  asio::post(loop.context,
+             [&loop, peer, flow_id, frame = Frame{std::move(header), std::move(payload), std::move(charge)}]() mutable {
+               loop.pool.send_frame(peer, flow_id, std::move(frame));
+             });
 }
 
 void Transport::flush_frames(std::chrono::milliseconds timeout) const {

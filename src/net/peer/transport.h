@@ -64,8 +64,9 @@ class Transport {
   void start(WorkerIdentity identity, TransportCallbacks callbacks);
 
   // Queues a frame and returns at once. The caller bounds the queued bytes. `peer` may be this worker. Throws kInternal
-  // if `header` or `payload` exceeds its limit.
-  void send_frame(const WorkerIdentity& peer, Channel channel, Bytes header, Bytes payload, uint64_t flow_id = 0);
+  // if `header` or `payload` exceeds its limit. It holds `charge` until the frame is written or dropped.
+  void send_frame(const WorkerIdentity& peer, Channel channel, Bytes header, Bytes payload, uint64_t flow_id = 0,
+                  std::shared_ptr<void> charge = nullptr);
 
   // Waits until the writes of all earlier frames have begun, which completes small ones. If a frame was ever dropped,
   // it waits for the whole `timeout`.

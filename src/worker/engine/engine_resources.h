@@ -31,8 +31,9 @@ struct EngineResources {
   ObjectChunkCache object_chunk_cache{cache};
   SpeedRecorder speed_recorder;
   ExchangeDispatcher exchange_dispatcher{
-      [this](const WorkerIdentity& peer, Bytes header, Bytes payload, uint64_t flow_id) {
-        services.transport.send_frame(peer, Channel::kExchange, std::move(header), std::move(payload), flow_id);
+      [this](const WorkerIdentity& peer, Bytes header, Bytes payload, uint64_t flow_id, std::shared_ptr<void> charge) {
+        services.transport.send_frame(peer, Channel::kExchange, std::move(header), std::move(payload), flow_id,
+                                      std::move(charge));
       }};
   EventLoop event_loop;
   WorkerListCache worker_list_cache{services.worker_directory, event_loop, options.failure_timeout};

@@ -70,6 +70,7 @@ StepExecutor::StepExecutor(EngineResources& resources, std::shared_ptr<JobLoader
       exchange_(resources.exchange_dispatcher,
                 {.job_key = loader_->get_job_id(),
                  .thread_count = resources.memory_budget.get_thread_count(),
+                 .max_queued_bytes = resources.memory_budget.get_cache_bytes() / 64,
                  // Half of the time after which a member that completes no task is evicted.
                  .reply_timeout = 10 * resources.options.failure_timeout,
                  .replanning_timeout = 2 * resources.options.failure_timeout,

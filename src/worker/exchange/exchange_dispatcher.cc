@@ -23,7 +23,7 @@ size_t ExchangeDispatcher::send_frame(ExchangeFrame frame) const {
   const bool is_request = frame.header.kind == ExchangeFrameKind::kRequest;
   const uint64_t flow_id =
       compute_checksum(frame.header.job_key, is_request ? 0 : compute_checksum(frame.header.method_name));
-  send_frame_(frame.peer, std::move(header), std::move(frame.payload), flow_id);
+  send_frame_(frame.peer, std::move(header), std::move(frame.payload), flow_id, std::move(frame.charge));
   return size_bytes;
 }
 

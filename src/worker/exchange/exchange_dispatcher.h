@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <string>
 
@@ -14,6 +15,7 @@ struct ExchangeFrame {
   WorkerIdentity peer;
   ExchangeHeader header;
   Bytes payload;
+  std::shared_ptr<void> charge;  // Held until the frame has left this worker.
 };
 
 // Connects the exchanges of one worker's jobs to the transport. Thread-safe.
@@ -30,7 +32,8 @@ class ExchangeDispatcher {
   };
 
   // Queues a frame. Flows share a connection equally.
-  using FrameSender = std::function<void(const WorkerIdentity& peer, Bytes header, Bytes payload, uint64_t flow_id)>;
+  using FrameSender = std::function<void(const WorkerIdentity& peer, Bytes header, Bytes payload, uint64_t flow_id,
+                                         std::shared_ptr<void> charge)>;
 
   explicit ExchangeDispatcher(FrameSender send_frame) : send_frame_(std::move(send_frame)) {}
 

@@ -114,7 +114,8 @@ class JobExchange::Call final : public PendingReply {
 JobExchange::JobExchange(ExchangeDispatcher& dispatcher, Options options)
     : dispatcher_(dispatcher),
       options_(std::move(options)),
-      server_({options_.thread_count, std::bind_front(&JobExchange::send_frame, this), options_.run_handler}) {
+      server_({options_.thread_count, options_.max_queued_bytes, std::bind_front(&JobExchange::send_frame, this),
+               options_.run_handler}) {
   dispatcher_.add_receiver(options_.job_key, *this);
 }
 

@@ -30,6 +30,7 @@ class JobExchange final : public MemberExchange, private ExchangeDispatcher::Rec
   struct Options {
     std::string job_key;  // Equal on all members, and unique to the job.
     size_t thread_count = 1;
+    uint64_t max_queued_bytes = 0;  // As in RequestServer.
     Clock::duration reply_timeout;
     Clock::duration replanning_timeout;
     decltype(RequestServer::Options::run_handler) run_handler;

@@ -24,12 +24,49 @@ bool needs_same_data(const ExchangeFrame& left, const ExchangeFrame& right) {
 
 }  // namespace
 
+// The replies that the transport has not yet written. Thread-safe.
+class RequestServer::SendWindow : public std::enable_shared_from_this<SendWindow> {
+ public:
+  explicit SendWindow(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  [[nodiscard]] std::shared_ptr<void> charge_bytes(uint64_t size_bytes) {
+    const std::scoped_lock lock(mutex_);
+    queued_bytes_ += size_bytes;
+    return {this, [self = shared_from_this(), size_bytes](void* /*window*/) {
+              const std::scoped_lock release_lock(self->mutex_);
+              self->queued_bytes_ -= size_bytes;
+              self->room_available_.notify_all();
+            }};
+  }
+
+  void wait_for_room() {
+    std::unique_lock lock(mutex_);
+    room_available_.wait(lock, [this] { return queued_bytes_ <= limit_bytes_; });
+  }
+
+  void remove_limit() {
+    const std::scoped_lock lock(mutex_);
+    limit_bytes_ = UINT64_MAX;
+    room_available_.notify_all();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable room_available_;
+  uint64_t limit_bytes_;
+  uint64_t queued_bytes_ = 0;
+};
+
+RequestServer::RequestServer(Options options)
+    : options_(std::move(options)), window_(std::make_shared<SendWindow>(options_.max_queued_bytes)) {}
+
 std::optional<RequestLevel> RequestServer::get_thread_level() { return thread_level; }
 
 RequestServer::~RequestServer() {
   {
     const std::scoped_lock lock(mutex_);
     is_stopping_ = true;
+    window_->remove_limit();
   }
   for (Level& level : levels_) {
     level.request_available.notify_all();
@@ -58,6 +95,7 @@ void RequestServer::begin_step(const StepIdentity& step) {
 void RequestServer::end_step() {
   const std::scoped_lock lock(mutex_);
   is_step_running_ = false;
+  std::exchange(window_, std::make_shared<SendWindow>(options_.max_queued_bytes))->remove_limit();
   for (Level& level : levels_) {
     for (ExchangeFrame& request : std::exchange(level.waiting_requests, {})) queue_request(std::move(request));
   }
@@ -118,15 +156,17 @@ void RequestServer::serve_requests(RequestLevel level_id) {
     }
     level.running_requests.splice(level.running_requests.end(), level.waiting_requests, request);
     const Method& method = methods_.at(request->header.method_name);
+    const std::shared_ptr<SendWindow> window = window_;
     lock.unlock();
-    serve_request(method, *request);
+    serve_request(method, *request, *window);
     lock.lock();
     level.running_requests.erase(request);
     handler_returned_.notify_all();
   }
 }
 
-void RequestServer::serve_request(const Method& method, const ExchangeFrame& request) const {
+void RequestServer::serve_request(const Method& method, const ExchangeFrame& request, SendWindow& window) const {
+  window.wait_for_room();
   std::optional<Bytes> reply;
   try {
     options_.run_handler(request.header, [&] { reply = method.handler(request.header.shard, request.payload); });
@@ -136,6 +176,7 @@ void RequestServer::serve_request(const Method& method, const ExchangeFrame& req
   if (!reply) return send_status(request, ExchangeFrameKind::kDeclined);
   ExchangeFrame response{request.peer, request.header, std::move(*reply)};
   response.header.kind = ExchangeFrameKind::kReply;
+  response.charge = window.charge_bytes(response.payload.size());
   options_.send_response(std::move(response), method.description.traffic_kind);
 }
 

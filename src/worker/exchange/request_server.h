@@ -5,6 +5,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -21,13 +22,14 @@ namespace exactsplit {
 class RequestServer {
  public:
   struct Options {
-    size_t thread_count = 1;  // For each RequestLevel. They start when they are first needed.
+    size_t thread_count = 1;        // For each RequestLevel. They start when they are first needed.
+    uint64_t max_queued_bytes = 0;  // No handler starts while the step's unsent replies exceed this.
     std::function<void(ExchangeFrame response, TrafficKind kind)> send_response;
     // Wraps each call of a handler. An exception of `call` must pass through it.
     std::function<void(const ExchangeHeader& request, const std::function<void()>& call)> run_handler;
   };
 
-  explicit RequestServer(Options options) : options_(std::move(options)) {}
+  explicit RequestServer(Options options);
   // Waits for the running handlers.
   ~RequestServer();
 
@@ -46,6 +48,8 @@ class RequestServer {
   static std::optional<RequestLevel> get_thread_level();
 
  private:
+  class SendWindow;
+
   struct Method {
     ExchangeMethod description;
     MemberExchange::Handler handler;
@@ -59,7 +63,7 @@ class RequestServer {
   };
 
   void serve_requests(RequestLevel level_id);
-  void serve_request(const Method& method, const ExchangeFrame& request) const;
+  void serve_request(const Method& method, const ExchangeFrame& request, SendWindow& window) const;
   void send_status(const ExchangeFrame& request, ExchangeFrameKind kind) const;
   // Requires mutex_.
   void queue_request(ExchangeFrame request);
@@ -70,6 +74,7 @@ class RequestServer {
   std::map<std::string, Method> methods_;
   StepIdentity step_;  // The latest that has begun.
   bool is_step_running_ = false;
+  std::shared_ptr<SendWindow> window_;  // Of the step, so that replies to a lost peer block no later one.
   bool is_stopping_ = false;
   std::vector<ExchangeFrame> early_requests_;
   std::array<Level, 2> levels_;  // By RequestLevel.

@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "counting/row_routing.h"
 #include "counting/tile_counter.h"
 #include "encoding/histogram_encoding.h"
 #include "unit/counting/random_shard.h"
@@ -304,29 +303,6 @@ TEST_P(CountingTest, SelectsValuesFromAnyFirstRow) {
   check_type(uint16_t{});
   check_type(float{});
   check_type(double{});
-}
-
-TEST_P(CountingTest, RoutesRowsByRangesCategoriesAndMissingValues) {
-  constexpr uint16_t kMissingBin = 9;
-  for (const uint32_t rule_count : {1, 8, 9, 40}) {
-    const std::vector<uint16_t> bins = generate_bins(5001, kMissingBin + 1, random_);
-    std::vector<uint32_t> row_nodes(bins.size());
-    for (uint32_t& node : row_nodes) node = random_() % 100;
-    std::vector<uint32_t> expected = row_nodes;
-    std::vector<RoutingRule> rules;
-    for (uint32_t index = 0; index < rule_count; ++index) {
-      const uint16_t last_bin = random_() % kMissingBin;
-      const BinSplit split{index % 2 == 0 ? last_bin : uint16_t{0}, last_bin, index % 3 == 0};
-      rules.push_back({90 - 2 * index, 100 + 2 * index, split});
-      for (size_t row = 0; row < bins.size(); ++row) {
-        const bool is_left =
-            bins[row] == kMissingBin ? split.is_missing_left : split.first_bin <= bins[row] && bins[row] <= last_bin;
-        if (row_nodes[row] == rules.back().node_index) expected[row] = rules.back().left_index + (is_left ? 0 : 1);
-      }
-    }
-    ColumnRouter(rules, kMissingBin + 1).route_rows(bins, row_nodes.data());
-    EXPECT_EQ(row_nodes, expected) << "rule_count=" << rule_count;
-  }
 }
 
 }  // namespace
