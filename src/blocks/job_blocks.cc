@@ -49,9 +49,11 @@ CacheKey get_cache_key(const BlockKey& key) {
 }  // namespace
 
 struct JobBlocks::Implementation {
+  [[nodiscard]] bool is_memory_only() const { return has_other_holders && current_recording == nullptr; }
+
   // Returns whether new blocks go to the store. Otherwise they may spill, which leaves no file behind.
   [[nodiscard]] bool is_persistent() const {
-    return store != nullptr && (usage.is_preparation || !store->is_temporary());
+    return store != nullptr && !is_memory_only() && (usage.is_preparation || !store->is_temporary());
   }
 
   void write_block(const BlockKey& key, const SharedBuffer& content) {
@@ -89,8 +91,9 @@ struct JobBlocks::Implementation {
   }
 
   bool can_keep_block(uint64_t size_bytes) {
-    return cache.can_keep_in_memory(size_bytes) ||
-           (is_persistent() ? store->can_insert_block(usage, size_bytes) : cache.can_keep_on_disk(size_bytes));
+    if (cache.can_keep_in_memory(size_bytes)) return true;
+    return is_persistent() ? store->can_insert_block(usage, size_bytes)
+                           : !is_memory_only() && cache.can_keep_on_disk(size_bytes);
   }
 
   std::shared_ptr<BlockArchive> get_archive() {
@@ -101,7 +104,8 @@ struct JobBlocks::Implementation {
   // Returns the archive if the block may be fetched from it.
   std::shared_ptr<BlockArchive> find_archive(const BlockKey& key) {
     const std::shared_ptr<BlockArchive> found = get_archive();
-    return found && found->may_contain_block(key) && can_keep_block(kTypicalGroupBytes) ? found : nullptr;
+    return found && found->may_contain_block(key) && (is_memory_only() || can_keep_block(kTypicalGroupBytes)) ? found
+                                                                                                              : nullptr;
   }
 
   JobCache& cache;
@@ -110,6 +114,7 @@ struct JobBlocks::Implementation {
   const Clock::time_point start_time = Clock::now();
   std::once_flag configuration;
   InputLabel label;
+  bool has_other_holders = false;
   BlockUsage usage;
   std::mutex archive_mutex;
   std::shared_ptr<BlockArchive> archive;
@@ -132,6 +137,7 @@ void JobBlocks::configure_job(const BlockJobOptions& options) {
   std::call_once(job.configuration, [&] {
     job.label = create_input_label(options.input_paths);
     job.usage.is_preparation = options.is_preparation;
+    job.has_other_holders = options.is_preparation && options.has_other_holders;
     if (!options.archive_uri.empty()) open_archive(options.archive_uri);
   });
 }
@@ -161,7 +167,8 @@ SharedBuffer JobBlocks::insert_block(const BlockKey& key, Buffer content, BlockM
                           job.store->is_temporary() ? BlockMemory::kBypass : memory);
     job.write_block(key, kept);
   } else {
-    kept = job.cache.insert_buffer(get_cache_key(key), std::move(content), SpillPolicy::kAllowed);
+    kept = job.cache.insert_buffer(get_cache_key(key), std::move(content),
+                                   job.is_memory_only() ? SpillPolicy::kNever : SpillPolicy::kAllowed);
   }
   record_block(key, kept->size(), kept);
   return kept;

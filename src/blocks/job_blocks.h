@@ -20,6 +20,8 @@ struct BlockJobOptions {
   // The job exists to store blocks. It waits for the disk, and its blocks outlive a temporary worker.
   bool is_preparation = false;
   std::string archive_uri;  // Missing blocks are fetched from there, unless it is empty.
+  // Of a preparation: other members hold most blocks of this one's rows, so only record_blocks writes to the disk.
+  bool has_other_holders = false;
 };
 
 struct RecordedBlock {

@@ -128,6 +128,17 @@ def test_reports_blocks_without_room_and_obeys_disk_limit(tmp_path, job_path):
         assert 0.3 < search_on_cluster(job_path, cluster) < 0.95
 
 
+def test_grid_keeps_about_one_copy_after_freezing(tmp_path, job_path):
+    with create_cluster(tmp_path, 4) as cluster:
+        summary = prepare_job(job_path, *get_arguments(cluster))
+        (listed,) = read_json("prepared", "list", *cluster.arguments)["inputs"]
+        assert summary["unstored_bytes"] == 0
+        assert summary["size_bytes"] <= listed["size_bytes"] < 1.5 * summary["size_bytes"]
+        cluster.stop_workers()
+        cluster.start_workers()
+        assert search_on_cluster(job_path, cluster) < 0.1
+
+
 def test_new_workers_fetch_blocks_from_s3(tmp_path, job_path):
     with run_s3_cluster(tmp_path, 2) as (cluster, _):
         update_job(job_path, manifest=read_line("manifest", "freeze", job_path, *cluster.arguments), max_bins=None)

@@ -61,7 +61,8 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
                                  ? std::min<uint64_t>(kMaxPrefaultedRowBytes, job->columns.size())
                                  : 0;
   const uint64_t prefaulted_bytes = plan.get_member_count() > 1 ? row_bytes * plan.count_rows(slot) : 0;
-  blocks_.configure_job({job->input.paths, get_program_traits(record->kind).moves_blocks, record->archive_uri});
+  blocks_.configure_job({job->input.paths, get_program_traits(record->kind).moves_blocks, record->archive_uri,
+                         content.initial_row_group_width() > 1});
   ManifestLoader load_manifest;
   if (job->manifest) {
     reserve_manifest_memory(content.job());
