@@ -27,6 +27,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 
 - [One read pipeline](read-pipeline.md)
 - [Decoding Parquet from pages](parquet-decoding.md)
+- [From Parquet pages to bins](parquet-to-bins.md)
 - [Cold worker-local Parquet](local-parquet.md)
 - [Many small Parquet files](small-files.md)
 - [Reading Delta Lake and Iceberg tables](reading-tables.md)
