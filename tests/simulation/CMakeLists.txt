@@ -6,7 +6,7 @@ target_link_libraries(exactsplit_simulator PUBLIC exactsplit_protocol GTest::gte
 # A run allocates millions of messages. A large thread cache and huge pages halve its time.
 set(malloc_tunables GLIBC_TUNABLES=glibc.malloc.tcache_count=65535:glibc.malloc.hugetlb=1)
 
-add_executable(simulation_test checkpoint_test.cc churn_test.cc guessed_job_test.cc liveness_test.cc membership_test.cc
+add_executable(simulation_test checkpoint_test.cc churn_test.cc grid_test.cc guessed_job_test.cc liveness_test.cc membership_test.cc
   random_faults_test.cc recovery_test.cc reduction_test.cc straggler_test.cc)
 target_link_libraries(simulation_test PRIVATE exactsplit_simulator)
 

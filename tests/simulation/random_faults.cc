@@ -82,6 +82,9 @@ SimulationOptions create_random_options(uint64_t seed) {
       .replica_count = draw_up_to(4) == 1 ? draw_up_to(3) : 0};
   options.job.row_group_width = draw_up_to(2) == 1 ? 1 : draw_up_to(8);
   options.job.shard_setup_cost = draw_up_to(2) - 1;
+  options.job.column_group_count = draw_up_to(32);
+  options.stored_block_cost = draw_up_to(2) == 1 ? 1 : 0.25;
+  options.block_capacity_bytes = draw_up_to(2) == 1 ? 0 : UINT64_MAX;
   return options;
 }
 

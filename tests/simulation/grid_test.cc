@@ -1,0 +1,189 @@
+// Bounds the simulated time, traffic and rebuilt blocks of searches on prepared grids.
+
+#include <gtest/gtest.h>
+
+#include "simulation/guessed_job.h"
+#include "simulation/simulated_worker.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint32_t kColumnGroupCount = 250;
+constexpr uint64_t kRowsPerMachine = 6'000'000;
+
+// One pass of about 10 s over stored blocks, and four times that without them. The plan chooses its width.
+SimulationOptions create_options(size_t machine_count, bool has_second_copies = true, uint32_t tile_count = 1000) {
+  const Seconds tile_seconds = 40.0 / tile_count;
+  return {.machine_count = machine_count,
+          .window_tile_count = 100,
+          .job = {.row_count = kRowsPerMachine * machine_count,
+                  .step_count = 1,
+                  .min_tile_count = tile_count,
+                  .max_tile_count = tile_count,
+                  .group_count = tile_count,
+                  .row_group_width = 0,
+                  .shard_setup_cost = 0.2,
+                  .column_group_count = kColumnGroupCount},
+          .tile_seconds = tile_seconds,
+          .merge_seconds = tile_seconds / 20,
+          .table_seconds = tile_seconds / 4,
+          .stored_block_cost = 0.25,
+          .block_capacity_bytes = has_second_copies ? uint64_t{64} << 30 : 0};
+}
+
+// Gives the machines of `options` the blocks that the job `prepare` leaves.
+SimulationOptions prepare_blocks(SimulationOptions options) {
+  SimulationOptions preparation = options;
+  preparation.moves_blocks = true;
+  SimulatedCluster cluster(preparation);
+  EXPECT_TRUE(cluster.run_until([&] { return !cluster.store.plans.empty(); }, 60));
+  const Plan& plan = *cluster.get_latest_plan();
+  options.disks.resize(options.machine_count);
+  const RowGroups& row_groups = plan.get_row_groups();
+  for (const Slot slot : plan.get_topology().get_members()) {
+    const RangeSet rows = plan.list_row_group_rows(slot);
+    for (uint32_t group = 0; group < kColumnGroupCount; ++group) {
+      if (row_groups.find_holder(slot, group) != slot && row_groups.find_second_holder(slot, group) != slot) continue;
+      options.disks[plan.get_member(slot).incarnation() - 1][group] = rows;
+    }
+  }
+  return options;
+}
+
+// Returns the part of the job's blocks that were built.
+double get_built_fraction(const SimulatedCluster& cluster) {
+  return static_cast<double>(cluster.built_row_count) /
+         static_cast<double>(cluster.options.job.row_count * kColumnGroupCount);
+}
+
+Seconds measure_job(SimulatedCluster& cluster) {
+  EXPECT_TRUE(cluster.run_until_outcome(400));
+  fmt::println("{:.2f} s in {} epochs at width {}; {} tasks and {} stolen, {} sums sent, {:.1f}% of the blocks built",
+               cluster.now, cluster.store.plans.size(), cluster.get_latest_plan()->get_row_groups().get_width(),
+               cluster.computed_tile_count, cluster.stolen_task_count, cluster.message_counts[wire::Message::kPartial],
+               100 * get_built_fraction(cluster));
+  return cluster.now;
+}
+
+double measure_slowdown(SimulatedCluster& cluster) {
+  SimulatedCluster healthy_cluster(cluster.options);
+  const Seconds healthy_time = measure_job(healthy_cluster);
+  return measure_job(cluster) / healthy_time;
+}
+
+TEST(GridTest, SendsNoSumWithOneRowGroup) {
+  SimulatedCluster cluster(prepare_blocks(create_options(10)));
+  measure_job(cluster);
+  EXPECT_EQ(cluster.get_latest_plan()->get_row_groups().get_width(), 10);
+  EXPECT_EQ(cluster.message_counts[wire::Message::kPartial], cluster.stolen_task_count);
+  EXPECT_LT(cluster.stolen_task_count, 20);
+  EXPECT_EQ(cluster.built_row_count, 0);
+}
+
+TEST(GridTest, IsFasterThanPlacementByRows) {
+  SimulationOptions options = create_options(48);
+  SimulatedCluster grid_cluster(options);
+  options.job.row_group_width = 1;
+  SimulatedCluster row_cluster(options);
+  EXPECT_LT(measure_job(grid_cluster), 0.9 * measure_job(row_cluster));
+}
+
+TEST(GridTest, FindsBlocksAtNewAddresses) {
+  SimulationOptions options = prepare_blocks(create_options(72));
+  SimulatedCluster original(options);
+  std::ranges::shuffle(options.disks, std::mt19937_64(1));
+  SimulatedCluster cluster(options);
+  EXPECT_LT(measure_job(cluster), 1.05 * measure_job(original));
+  EXPECT_LT(get_built_fraction(cluster), 0.005);
+  EXPECT_LT(cluster.message_counts[wire::Message::kPartial], original.message_counts[wire::Message::kPartial] * 3 / 2);
+}
+
+TEST(GridTest, KeepsNearlyAllBlocksWithAFewMoreOrFewerWorkers) {
+  for (const size_t machine_count : {68, 76}) {
+    SimulationOptions options = prepare_blocks(create_options(72, /*has_second_copies=*/false));
+    options.machine_count = machine_count;
+    SimulatedCluster cluster(options);
+    measure_job(cluster);
+    EXPECT_LT(get_built_fraction(cluster), 0.1) << "machine_count=" << machine_count;
+  }
+}
+
+TEST(GridTest, BuildsLittleMoreThanTheBlocksOfNewRows) {
+  SimulationOptions options = prepare_blocks(create_options(72, /*has_second_copies=*/false));
+  options.job.row_count += options.job.row_count / 10;
+  SimulatedCluster cluster(options);
+  measure_job(cluster);
+  EXPECT_LT(get_built_fraction(cluster), 0.11);
+}
+
+TEST(GridTest, UsesTheGridOnLocalFilesOnlyOnceTheyArePrepared) {
+  SimulationOptions options = create_options(12);
+  options.replica_count = 1;
+  SimulatedCluster first(options);
+  measure_job(first);
+  EXPECT_EQ(first.get_latest_plan()->get_row_groups().get_width(), 1);
+  options.disks = first.disks;
+  SimulatedCluster repeated(options);
+  measure_job(repeated);
+  EXPECT_EQ(repeated.get_latest_plan()->get_row_groups().get_width(), 1);
+  EXPECT_EQ(repeated.built_row_count, 0);
+  SimulatedCluster prepared(prepare_blocks(options));
+  measure_job(prepared);
+  EXPECT_GT(prepared.get_latest_plan()->get_row_groups().get_width(), 1);
+  EXPECT_EQ(prepared.built_row_count, 0);
+}
+
+TEST(GridTest, ReturnsColumnGroupsToAWorkerThatRestartsWithItsDisk) {
+  SimulationOptions options = prepare_blocks(create_options(48));
+  options.job.step_count = 3;
+  SimulatedCluster cluster(options);
+  cluster.run_until_outcome(3);
+  for (const size_t machine : {6, 7}) cluster.crash_machine(machine, /*is_silent=*/false);
+  cluster.run_until_outcome(1);
+  for (const size_t machine : {7, 6}) cluster.start_machine(machine);
+  measure_job(cluster);
+  EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 48);
+  EXPECT_LT(get_built_fraction(cluster), 0.02);
+}
+
+// The parameters are the machine count, and whether the disks have room for second copies.
+using HolderFaultTest = testing::TestWithParam<std::pair<size_t, bool>>;
+INSTANTIATE_TEST_SUITE_P(Clusters, HolderFaultTest, testing::Values(std::pair(12, true), std::pair(24, true), std::pair(24, false), std::pair(96, true), std::pair(96, false)));
+
+TEST_P(HolderFaultTest, LosesLittleToALostHolder) {
+  SimulatedCluster cluster(prepare_blocks(create_options(GetParam().first, GetParam().second)));
+  cluster.run_until_outcome(3);
+  cluster.crash_machine(5, /*is_silent=*/false);
+  EXPECT_LT(measure_slowdown(cluster), 1.2);
+}
+
+TEST_P(HolderFaultTest, LosesLittleToAHolderOfATenthOfTheSpeed) {
+  SimulatedCluster cluster(prepare_blocks(create_options(GetParam().first, GetParam().second)));
+  cluster.run_until_outcome(3);
+  cluster.workers[5]->host_slowdown = 10;
+  EXPECT_LT(measure_slowdown(cluster), 1.2);
+}
+
+TEST_P(HolderFaultTest, LosesLittleToHoldersOfHalfTheSpeed) {
+  SimulatedCluster cluster(prepare_blocks(create_options(GetParam().first, GetParam().second)));
+  for (size_t machine = 5; machine < cluster.workers.size(); machine += 25) cluster.workers[machine]->host_slowdown = 2;
+  EXPECT_LT(measure_slowdown(cluster), 1.2);
+  EXPECT_EQ(cluster.store.plans.size(), 1);
+}
+
+using ThousandWorkerTestOfGrid = testing::TestWithParam<size_t>;
+INSTANTIATE_TEST_SUITE_P(Clusters, ThousandWorkerTestOfGrid, testing::Values(600, 1000));
+
+TEST_P(ThousandWorkerTestOfGrid, HasOneEpochAndOneHopWhileSpeedsVary) {
+  SimulatedCluster small_cluster(prepare_blocks(create_options(25)));
+  vary_speeds(small_cluster);
+  SimulatedCluster cluster(prepare_blocks(create_options(GetParam())));
+  vary_speeds(cluster);
+  EXPECT_LT(measure_job(cluster), measure_job(small_cluster) / 0.85);
+  EXPECT_EQ(cluster.store.plans.size(), 1);
+  EXPECT_LE(cluster.message_counts[wire::Message::kPartial], cluster.computed_tile_count + 2 * cluster.stolen_task_count);
+  EXPECT_LT(cluster.get_latest_plan()->get_bytes().size(), 150 * GetParam());
+}
+
+}  // namespace
+}  // namespace exactsplit
