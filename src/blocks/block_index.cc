@@ -144,14 +144,14 @@ uint64_t BlockIndex::get_input_bytes(uint64_t input_id) const {
   return found == input_bytes_.end() ? 0 : found->second;
 }
 
-ColumnGroupSet BlockIndex::get_column_groups(uint64_t stripe) const {
-  ColumnGroupSet groups;
+std::vector<uint32_t> BlockIndex::count_column_groups(uint64_t stripe) const {
+  std::vector<uint32_t> counts(ColumnGroupSet().size());
   if (const auto found = stripes_.find(stripe); found != stripes_.end()) {
     for (const BlockLocation& location : found->second | std::views::values) {
-      if (location.entry.column_group != kNoColumnGroup) groups.set(location.entry.column_group % groups.size());
+      if (location.entry.column_group != kNoColumnGroup) ++counts[location.entry.column_group % counts.size()];
     }
   }
-  return groups;
+  return counts;
 }
 
 std::vector<InputSummary> BlockIndex::list_inputs() const {

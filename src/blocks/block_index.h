@@ -92,7 +92,8 @@ class BlockIndex {
   [[nodiscard]] size_t get_block_count() const { return block_count_; }
   [[nodiscard]] const std::unordered_set<SegmentPointer>& get_segments() const { return segments_; }
   [[nodiscard]] uint64_t get_input_bytes(uint64_t input_id) const;
-  [[nodiscard]] ColumnGroupSet get_column_groups(uint64_t stripe) const;
+  // Returns the number of blocks in each group of a ColumnGroupSet.
+  [[nodiscard]] std::vector<uint32_t> count_column_groups(uint64_t stripe) const;
   [[nodiscard]] std::vector<InputSummary> list_inputs() const;
 
  private:

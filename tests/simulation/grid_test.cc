@@ -42,8 +42,11 @@ SimulationOptions prepare_blocks(SimulationOptions options) {
   const RowGroups& row_groups = plan.get_row_groups();
   for (const Slot slot : plan.get_topology().get_members()) {
     const RangeSet rows = plan.list_row_group_rows(slot);
-    for (uint32_t group = 0; group < kColumnGroupCount; ++group) {
-      if (row_groups.find_holder(slot, group) != slot && row_groups.find_second_holder(slot, group) != slot) continue;
+    for (uint32_t group = 0; group < options.job.group_count; ++group) {
+      const uint32_t column_group = group % kColumnGroupCount;
+      if (row_groups.find_holder(slot, column_group) != slot &&
+          row_groups.find_second_holder(slot, column_group) != slot)
+        continue;
       options.disks[plan.get_member(slot).incarnation() - 1][group] = rows;
     }
   }
@@ -53,7 +56,7 @@ SimulationOptions prepare_blocks(SimulationOptions options) {
 // Returns the part of the job's blocks that were built.
 double get_built_fraction(const SimulatedCluster& cluster) {
   return static_cast<double>(cluster.built_row_count) /
-         static_cast<double>(cluster.options.job.row_count * kColumnGroupCount);
+         static_cast<double>(cluster.options.job.row_count * cluster.options.job.group_count);
 }
 
 Seconds measure_job(SimulatedCluster& cluster) {
@@ -86,6 +89,19 @@ TEST(GridTest, IsFasterThanPlacementByRows) {
   options.job.row_group_width = 1;
   SimulatedCluster row_cluster(options);
   EXPECT_LT(measure_job(grid_cluster), 0.9 * measure_job(row_cluster));
+}
+
+// Thieves keep the blocks that they build, and their holders lack them.
+TEST(GridTest, ApproachesAPreparedSearchWhenOneIsRepeated) {
+  SimulationOptions options = create_options(24);
+  SimulatedCluster prepared(prepare_blocks(options));
+  Seconds seconds = 0;
+  for (options.seed = 0; options.seed < 3; ++options.seed) {
+    SimulatedCluster cluster(options);
+    seconds = measure_job(cluster);
+    options.disks = cluster.disks;
+  }
+  EXPECT_LT(seconds, 1.1 * measure_job(prepared));
 }
 
 TEST(GridTest, FindsBlocksAtNewAddresses) {
@@ -147,21 +163,27 @@ TEST(GridTest, ReturnsColumnGroupsToAWorkerThatRestartsWithItsDisk) {
 }
 
 // The parameters are the machine count, and whether the disks have room for second copies.
-using HolderFaultTest = testing::TestWithParam<std::pair<size_t, bool>>;
-INSTANTIATE_TEST_SUITE_P(Clusters, HolderFaultTest, testing::Values(std::pair(12, true), std::pair(24, true), std::pair(24, false), std::pair(96, true), std::pair(96, false)));
+class HolderFaultTest : public testing::TestWithParam<std::pair<size_t, bool>> {
+ protected:
+  // Without second copies, about 12 survivors build the holder's remaining blocks at four times the cost: 1.25x.
+  static double get_max_slowdown() { return GetParam().second ? 1.2 : 1.3; }
+};
+INSTANTIATE_TEST_SUITE_P(Clusters, HolderFaultTest,
+                         testing::Values(std::pair(12, true), std::pair(24, true), std::pair(24, false),
+                                         std::pair(96, true), std::pair(96, false)));
 
 TEST_P(HolderFaultTest, LosesLittleToALostHolder) {
   SimulatedCluster cluster(prepare_blocks(create_options(GetParam().first, GetParam().second)));
   cluster.run_until_outcome(3);
   cluster.crash_machine(5, /*is_silent=*/false);
-  EXPECT_LT(measure_slowdown(cluster), 1.2);
+  EXPECT_LT(measure_slowdown(cluster), get_max_slowdown());
 }
 
 TEST_P(HolderFaultTest, LosesLittleToAHolderOfATenthOfTheSpeed) {
   SimulatedCluster cluster(prepare_blocks(create_options(GetParam().first, GetParam().second)));
   cluster.run_until_outcome(3);
   cluster.workers[5]->host_slowdown = 10;
-  EXPECT_LT(measure_slowdown(cluster), 1.2);
+  EXPECT_LT(measure_slowdown(cluster), get_max_slowdown());
 }
 
 TEST_P(HolderFaultTest, LosesLittleToHoldersOfHalfTheSpeed) {
@@ -181,7 +203,8 @@ TEST_P(ThousandWorkerTestOfGrid, HasOneEpochAndOneHopWhileSpeedsVary) {
   vary_speeds(cluster);
   EXPECT_LT(measure_job(cluster), measure_job(small_cluster) / 0.85);
   EXPECT_EQ(cluster.store.plans.size(), 1);
-  EXPECT_LE(cluster.message_counts[wire::Message::kPartial], cluster.computed_tile_count + 2 * cluster.stolen_task_count);
+  EXPECT_LE(cluster.message_counts[wire::Message::kPartial],
+            cluster.computed_tile_count + 2 * cluster.stolen_task_count);
   EXPECT_LT(cluster.get_latest_plan()->get_bytes().size(), 150 * GetParam());
 }
 

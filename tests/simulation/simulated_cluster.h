@@ -19,7 +19,7 @@ class SafetyViolation : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// The rows whose blocks a machine has, by column group.
+// The rows whose blocks a machine has, by the group_index of their tiles.
 using SimulatedDisk = std::map<uint32_t, RangeSet>;
 
 struct SimulationOptions {
@@ -104,7 +104,7 @@ class SimulatedCluster {
   SimulatedStore store;
   std::vector<std::shared_ptr<SimulatedWorker>> workers;  // By machine. Null while it is down.
   std::vector<SimulatedDisk> disks;                       // By machine. They survive crashes.
-  uint64_t built_row_count = 0;  // The sum over column groups of the rows whose blocks were built.
+  uint64_t built_row_count = 0;  // The sum over tile groups of the rows whose blocks were built.
   size_t decision_count = 0;
   size_t computed_tile_count = 0;
   size_t finalized_tile_count = 0;

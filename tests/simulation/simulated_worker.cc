@@ -211,15 +211,19 @@ uint64_t SimulatedWorker::get_shard_rows() const {
 }
 
 std::vector<StoredStripe> SimulatedWorker::list_stored_stripes(const RangeSet& rows) const {
+  const ModelJob& job = cluster_.options.job;
   const SimulatedDisk& disk = cluster_.disks[machine_];
-  std::set<uint64_t> bounds{0, cluster_.options.job.row_count};
+  std::set<uint64_t> bounds{0, job.row_count};
   for (const auto& [group, stored_rows] : disk) {
     for (const Range range : stored_rows.get_ranges()) bounds.insert({range.begin, range.end});
   }
   std::vector<StoredStripe> stripes;
   for (auto bound = std::next(bounds.begin()); bound != bounds.end(); ++bound) {
     ColumnGroupSet groups;
-    for (const auto& [group, stored_rows] : disk) groups[group] = stored_rows.contains(*bound - 1);
+    std::map<uint32_t, uint32_t> counts;
+    for (const auto& [group, stored_rows] : disk)
+      counts[group % job.column_group_count] += stored_rows.contains(*bound - 1) ? 1 : 0;
+    for (const auto& [group, count] : counts) groups[group] = 2 * count > job.group_count / job.column_group_count;
     const RangeSet pieces = rows.compute_intersection(RangeSet({*std::prev(bound), *bound}));
     for (const Range piece : pieces.get_ranges()) stripes.push_back({piece, groups});
   }
@@ -232,11 +236,10 @@ ColumnGroupSet SimulatedWorker::find_stored_groups() const {
   return find_common_groups(list_stored_stripes(state.plan->list_row_group_rows(*state.find_own_slot())));
 }
 
-// A column group's later tiles find the blocks that its first one has built.
-double SimulatedWorker::use_blocks(std::optional<uint32_t> column_group, RowRange shard) {
+double SimulatedWorker::use_blocks(const TileLayout& tile, RowRange shard) {
   const double stored_cost = cluster_.options.stored_block_cost;
-  if (!column_group || stored_cost == 1) return 1;
-  RangeSet& stored_rows = cluster_.disks[machine_][*column_group];
+  if (!tile.column_group || stored_cost == 1) return 1;
+  RangeSet& stored_rows = cluster_.disks[machine_][tile.group_index];
   const uint64_t built_row_count = RangeSet(shard).compute_difference(stored_rows).size();
   stored_rows.insert(shard);
   cluster_.built_row_count += built_row_count;
@@ -266,11 +269,10 @@ void SimulatedWorker::perform_action(const ComputeTile& action) {
   TileComputed result{action.task.tile_index, action.shards};
   std::vector<Seconds> shard_seconds;
   RangeSet readable_rows = list_readable_rows();
-  const std::optional<uint32_t> column_group =
-      layouts_.at(action.token.step_index).tiles[action.task.tile_index].column_group;
+  const TileLayout tile = layouts_.at(action.token.step_index).tiles[action.task.tile_index];
   // A member gets the blocks of local files from the other members of its row group.
   if (const ParticipantState& state = participant_->get_state();
-      column_group && cluster_.options.replica_count != 0 && state.is_current(action.token) && state.is_member()) {
+      tile.column_group && cluster_.options.replica_count != 0 && state.is_current(action.token) && state.is_member()) {
     readable_rows.insert(state.plan->list_row_group_rows(*state.find_own_slot()));
   }
   for (const RowRange shard : action.shards) {
@@ -286,8 +288,7 @@ void SimulatedWorker::perform_action(const ComputeTile& action) {
   result.partials.resize(kept_count);
   result.partials.push_back(sum);
   const auto run_part = [=, this, table_seconds = cluster_.options.table_seconds * slowdown](size_t index) {
-    return shard_seconds[index] *
-               (count_shard(action.shards[index]) - 1 + use_blocks(column_group, action.shards[index])) +
+    return shard_seconds[index] * (count_shard(action.shards[index]) - 1 + use_blocks(tile, action.shards[index])) +
            (index == 0 ? table_seconds : 0);
   };
   enqueue_task(action.task.tile_index,

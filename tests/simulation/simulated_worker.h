@@ -69,8 +69,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void cancel_tasks();
   // Returns the cost of one tile over `shard`, which is 1 unless the shard is new.
   double count_shard(RowRange shard);
-  // Returns the cost of the shard's blocks in a column group, which is 1 unless they are stored.
-  double use_blocks(std::optional<uint32_t> column_group, RowRange shard);
+  // Returns the cost of the shard's blocks in a tile, which is 1 unless they are stored.
+  double use_blocks(const TileLayout& tile, RowRange shard);
   [[nodiscard]] std::vector<StoredStripe> list_stored_stripes(const RangeSet& rows) const;
   [[nodiscard]] ColumnGroupSet find_stored_groups() const;
   [[nodiscard]] uint64_t get_shard_rows() const;

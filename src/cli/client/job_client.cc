@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include <cstdlib>
+
 #include "cli/client/client_listing.h"
 #include "cli/client/job_display.h"
 #include "cli/client/output_check.h"
@@ -9,6 +11,7 @@
 #include "common/error_json.h"
 #include "common/hash.h"
 #include "common/job_id.h"
+#include "model/json_field.h"
 #include "model/manifest.h"
 
 namespace exactsplit {
@@ -207,6 +210,11 @@ std::shared_ptr<JobStatusOptions> JobStatusOptions::declare_options(CommandLine 
   options->job.add_options(command);
   command.add_flag("--json", options->prints_json, "Print the job's status as JSON");
   return options;
+}
+
+nlohmann::json load_environment_parameters() {
+  const char* parameters = std::getenv("EXACTSPLIT_PARAMETERS");
+  return parameters != nullptr ? parse_strict_json(parameters, "EXACTSPLIT_PARAMETERS") : nlohmann::json::object();
 }
 
 }  // namespace exactsplit

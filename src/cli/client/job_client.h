@@ -20,6 +20,9 @@ struct JobRequest {
   std::string_view random_id_prefix;
 };
 
+// Returns the object in EXACTSPLIT_PARAMETERS, or an empty one. It serves comparisons, and changes no result.
+nlohmann::json load_environment_parameters();
+
 // Returns "/v1/jobs/JOB_ID" followed by `suffix`. Throws kRefused for a malformed id.
 std::string get_job_path(const std::string& job_id, std::string_view suffix = "");
 

@@ -56,6 +56,9 @@ void prepare_blocks(const PrepareOptions& options) {
   JobRequest request{.kind = "prepare", .job = load_job_file(options.job_path)};
   const InputPaths input_paths = list_input_paths(options.cluster, {options.job_path}, request.job.at("input"));
   check_output_path(options.report_path, input_paths);
+  if (const nlohmann::json parameters = load_environment_parameters(); parameters.contains("row_group_width")) {
+    request.parameters["row_group_width"] = parameters["row_group_width"];
+  }
   if (!options.output.empty()) {
     const std::string output =
         is_uri(options.output) ? options.output : fs::weakly_canonical(fs::absolute(options.output)).string();

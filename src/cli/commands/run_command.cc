@@ -1,10 +1,7 @@
-#include <cstdlib>
-
 #include "cli/client/job_client.h"
 #include "cli/client/output_check.h"
 #include "cli/commands/commands.h"
 #include "cli/files.h"
-#include "model/json_field.h"
 
 namespace exactsplit {
 namespace {
@@ -31,10 +28,7 @@ void compute_policy(const RunOptions& options) {
   if (!options.request_id.empty() && options.cluster.addresses.empty())
     throw_refused("--request-id requires --cluster");
   JobRequest request{.job = load_job_file(options.job_path), .request_id = options.request_id};
-  // For comparisons such as those of journal/grid.md. The policy is the same.
-  if (const char* parameters = std::getenv("EXACTSPLIT_PARAMETERS")) {
-    request.parameters = parse_strict_json(parameters, "EXACTSPLIT_PARAMETERS");
-  }
+  request.parameters = load_environment_parameters();
   options.files.check_paths(list_input_paths(options.cluster, {options.job_path}, request.job.at("input")));
   ClusterClient client(options.cluster);
   client.discover_workers();

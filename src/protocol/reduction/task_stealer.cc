@@ -72,8 +72,12 @@ void TaskStealer::start_request() {
   if (!tasks_.has_free_capacity() || tasks_.count_stealing_credits() == 0) return;
   const bool has_own_task = !has_reached_end() && !tasks_.is_window_full();
   const bool is_idle = !has_own_task && !tasks_.has_running_task();
-  // A holder with more column groups is at an earlier position, but need not finish later.
-  const std::optional<Slot> victim = select_victim(is_idle, has_own_task ? tasks_.estimate_duration(SIZE_MAX) : 0);
+  // A holder with more column groups is at an earlier position, but need not finish later. Its backlog is an estimate,
+  // and up to a heartbeat old.
+  constexpr double kBacklogError = 1.1;
+  const Seconds min_backlog =
+      kBacklogError * tasks_.estimate_duration(SIZE_MAX) + schedule_.links.get_timeouts().get_heartbeat_interval();
+  const std::optional<Slot> victim = select_victim(is_idle, has_own_task ? min_backlog : 0);
   if (!victim) return;
 
   request_ = {*victim, has_reached_end()};

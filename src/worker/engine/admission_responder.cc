@@ -88,15 +88,15 @@ void AdmissionResponder::answer_poll() {
   if ((!is_local && !searches_history && suspect_rows.empty() && block_rows.empty()) || !ticket_.get_capacity())
     return context_.create_reply_poster()(create_reply(all_rows, cached_rows));
   context_.call_store(
-      [=, this, &block_store, digest = context_.polled_job.inventory_digest(),
+      [=, this, &block_store, job = context_.polled_job,
        assigned_rows = error_handler_.get_policy().get_assigned_rows()](JobLoader& loader) -> Reply {
-        const std::shared_ptr<const Dataset> dataset = loader.get_dataset_loader().load_dataset(digest);
+        const std::shared_ptr<const Dataset> dataset = loader.get_dataset_loader().load_dataset(job.inventory_digest());
         const RangeSet rows = dataset->find_readable_rows().compute_difference(
             find_absent_rows(dataset->get_storage(), dataset->get_inventory(), suspect_rows));
         const RangeSet changed_rows = dataset->find_changed_rows(all_rows.compute_difference(rows));
         const Reply reply =
             create_reply(rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows, changed_rows,
-                         summarize_blocks(list_stored_stripes(block_store, *dataset, block_rows)));
+                         summarize_blocks(list_stored_stripes(block_store, *dataset, job, block_rows)));
         return [this, reply, error = find_version_error(*dataset, assigned_rows.compute_difference(rows))](
                    Participant& participant) {
           error_handler_.get_policy().record_file_check(error);

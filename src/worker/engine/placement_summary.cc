@@ -51,13 +51,14 @@ std::shared_ptr<const std::vector<uint64_t>> list_stripe_bounds(const Dataset& d
   return std::make_shared<const std::vector<uint64_t>>(std::move(bounds));
 }
 
-std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Dataset& dataset, const RangeSet& rows) {
+std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Dataset& dataset,
+                                              const wire::JobSummary& job, const RangeSet& rows) {
   const StripeMap& stripes = dataset.get_stripes();
   std::vector<StoredStripe> stored;
   for (const RowRange range : rows.get_ranges()) {
     for (const RowRange piece : stripes.split_rows(range)) {
-      stored.push_back(
-          {piece, blocks.get_column_groups(dataset.identify_rows(stripes.find_stripe(piece.begin))->digest)});
+      stored.push_back({piece, blocks.get_column_groups(dataset.identify_rows(stripes.find_stripe(piece.begin))->digest,
+                                                        job.column_groups())});
     }
   }
   return stored;

@@ -210,8 +210,9 @@ PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionL
   PreparedStep step{std::move(layout), std::bind_front(&Step::merge_entry, step_.get())};
   if (epoch.plan->get_member_count() > 1 &&
       std::ranges::any_of(step.layout.tiles, [](const TileLayout& tile) { return tile.column_group.has_value(); })) {
-    step.stored_groups = find_common_groups(
-        list_stored_stripes(resources_.block_store, *context_->dataset, epoch.plan->list_row_group_rows(epoch.slot)));
+    step.stored_groups = find_common_groups(list_stored_stripes(resources_.block_store, *context_->dataset,
+                                                                epoch.plan->get_content().job(),
+                                                                epoch.plan->list_row_group_rows(epoch.slot)));
   }
   return step;
 }

@@ -1,0 +1,153 @@
+#include <gtest/gtest.h>
+
+#include "protocol/membership/plan_builder.h"
+#include "protocol/placement/block_summary.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kStripeRows = uint64_t{1} << 18;
+constexpr uint64_t kShardRows = uint64_t{1} << 21;
+
+PlanRequest create_request(size_t worker_count, uint64_t row_count, size_t column_count) {
+  PlanRequest request;
+  request.job.set_row_count(row_count);
+  request.job.set_table_bytes(570'000 * column_count);
+  request.job.set_keeps_blocks(true);
+  for (size_t index = 0; index < column_count; index += 8) {
+    *request.job.mutable_column_groups() += static_cast<char>(std::min<size_t>(8, column_count - index));
+  }
+  std::vector<uint64_t> bounds;
+  for (uint64_t row = 0; row < row_count; row += kStripeRows) bounds.push_back(row);
+  request.stripe_bounds = std::make_shared<const std::vector<uint64_t>>(std::move(bounds));
+  wire::PollReply reply;
+  *reply.mutable_readable_rows() = encode_range_set(RangeSet({0, row_count}));
+  reply.mutable_capacity()->set_thread_count(2);
+  reply.mutable_capacity()->set_cache_bytes(uint64_t{6} << 30);
+  reply.mutable_capacity()->set_shard_rows(kShardRows);
+  reply.mutable_speed()->set_average(1);
+  for (Incarnation incarnation = 1; incarnation <= worker_count; ++incarnation) {
+    request.candidates.push_back({{incarnation, fmt::format("m{:04}:1", incarnation), "m:2"}, reply});
+  }
+  return request;
+}
+
+uint32_t choose_width(size_t worker_count, uint64_t row_count, size_t column_count) {
+  return build_plan(create_request(worker_count, row_count, column_count)).plan->get_row_groups().get_width();
+}
+
+size_t count_held_groups(const Plan& plan, Incarnation worker, bool is_second_copy = false) {
+  const Slot slot = *plan.find_slot(worker);
+  const RowGroups& row_groups = plan.get_row_groups();
+  size_t count = 0;
+  for (uint32_t group = 0; group < plan.get_content().job().column_groups().size(); ++group) {
+    const auto holder =
+        is_second_copy ? row_groups.find_second_holder(slot, group) : row_groups.find_holder(slot, group);
+    count += holder == slot ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(PlacementTest, ChoosesWideRowGroupsOnlyWhereTablesDominate) {
+  EXPECT_GE(choose_width(600, 4'000'000'000, 2000), 10);
+  EXPECT_GE(choose_width(100, 250'000'000, 2000), 10);
+  EXPECT_EQ(choose_width(600, 40'000'000'000, 6), 1);
+  EXPECT_EQ(choose_width(4, 200'000, 10), 1);
+}
+
+TEST(PlacementTest, KeepsTheStateOfARowGroupWithinMemory) {
+  PlanRequest request = create_request(600, 4'000'000'000, 2000);
+  request.candidates[7].reply.mutable_capacity()->set_cache_bytes(uint64_t{1} << 30);
+  EXPECT_EQ(build_plan(request).plan->get_row_groups().get_width(), 4);
+}
+
+TEST(PlacementTest, CutsEveryShardAtStripes) {
+  for (const uint32_t width : {1, 0}) {
+    PlanRequest request = create_request(100, 700'000'001, 2000);
+    request.job.set_requested_row_group_width(width);
+    const PlanPointer plan = build_plan(request).plan;
+    for (const Slot slot : plan->get_topology().get_members()) {
+      for (const RowRange shard : plan->list_shards(slot, kShardRows)) {
+        EXPECT_EQ(shard.begin % kStripeRows, 0) << "width=" << width;
+        EXPECT_LE(shard.size(), kShardRows);
+      }
+    }
+  }
+}
+
+TEST(PlacementTest, DealsColumnGroupsBySpeedButIgnoresNoise) {
+  PlanRequest request = create_request(10, 25'000'000, 2000);
+  request.candidates[0].reply.mutable_speed()->set_average(0.5);
+  request.candidates[1].reply.mutable_speed()->set_average(0.9);
+  const PlanPointer plan = build_plan(request).plan;
+  EXPECT_LE(count_held_groups(*plan, 1), 14);
+  EXPECT_GE(count_held_groups(*plan, 2), 25);
+}
+
+TEST(PlacementTest, GivesTheLastColumnGroupsSecondHoldersAsFarAsThereIsRoom) {
+  PlanRequest request = create_request(10, 25'000'000, 2000);
+  constexpr uint64_t kFirstCopyBytes = uint64_t{25'000'000} * 200 * 14 / 10;
+  for (PlanCandidate& candidate : request.candidates)
+    candidate.reply.mutable_blocks()->set_capacity_bytes(kFirstCopyBytes * 18 / 10);
+  const PlanPointer plan = build_plan(request).plan;
+  for (Incarnation worker = 1; worker <= 10; ++worker) EXPECT_NEAR(count_held_groups(*plan, worker, true), 10, 1);
+  EXPECT_EQ(plan->list_holders(0, 0).size(), 1);
+  const std::vector<Slot> holders = plan->list_holders(0, 249);
+  ASSERT_EQ(holders.size(), 2);
+  EXPECT_NE(holders[0], holders[1]);
+}
+
+TEST(PlacementTest, ExemptsASlowMemberFromMergingWhereRowsCannotMove) {
+  PlanRequest request = create_request(8, 8'000'000, 2000);
+  request.job.set_has_local_input(true);
+  for (uint64_t index = 0; index < 8; ++index) {
+    *request.candidates[index].reply.mutable_readable_rows() =
+        encode_range_set(RangeSet({index * 1'000'000, (index + 1) * 1'000'000}));
+  }
+  request.candidates[3].reply.mutable_speed()->set_average(0.5);
+  const PlanPointer plan = build_plan(request).plan;
+  EXPECT_EQ(plan->count_rows(3), 1'000'000);
+  for (uint32_t index = 0; index < 100; ++index)
+    EXPECT_NE(plan->get_row_groups().find_owner({.group_index = index}), 3);
+}
+
+TEST(PlacementTest, HasNoHolderThatCannotReadTheRows) {
+  PlanRequest request = create_request(10, 25'000'000, 2000);
+  *request.candidates[4].reply.mutable_readable_rows() = encode_range_set(RangeSet({1, 25'000'000}));
+  EXPECT_EQ(count_held_groups(*build_plan(request).plan, 5), 0);
+}
+
+TEST(PlacementTest, DoesNotMistakeMembersThatShareAStripeForARowGroup) {
+  PlanRequest request = create_request(2, 200'000, 2000);
+  request.job.set_has_local_input(true);
+  for (PlanCandidate& candidate : request.candidates) {
+    *candidate.reply.mutable_blocks() = summarize_blocks({{{{0, 200'000}, ~ColumnGroupSet()}}});
+  }
+  EXPECT_EQ(build_plan(request).plan->get_row_groups().get_width(), 1);
+}
+
+TEST(BlockSummaryTest, ReportsARowGroupInsteadOfEarlierOwnRows) {
+  const ColumnGroupSet held_groups(0b1010);
+  const wire::BlockSummary summary = summarize_blocks(
+      {{{{0, 10}, held_groups}, {{10, 20}, ColumnGroupSet(0xff)}, {{20, 40}, held_groups}, {{40, 80}, {}}}});
+  EXPECT_EQ(decode_range_set(summary.rows()), RangeSet({0, 40}));
+  EXPECT_EQ(decode_column_groups(summary.column_groups()), held_groups);
+}
+
+TEST(BlockSummaryTest, OmitsTheBlocksOfStolenTasks) {
+  const wire::BlockSummary summary =
+      summarize_blocks({{{{0, 10}, ColumnGroupSet(0xff)}, {{10, 20}, ColumnGroupSet(0x80)}}});
+  EXPECT_EQ(decode_range_set(summary.rows()), RangeSet({0, 10}));
+  EXPECT_EQ(decode_column_groups(summary.column_groups()), ColumnGroupSet(0xff));
+}
+
+TEST(BlockSummaryTest, StaysSmallForScatteredStripes) {
+  std::vector<StoredStripe> stripes;
+  for (uint64_t index = 0; index < 20'000; ++index) {
+    stripes.push_back({{index * kStripeRows, (index + 1) * kStripeRows}, ColumnGroupSet(index % 2)});
+  }
+  EXPECT_LT(summarize_blocks(stripes).ByteSizeLong(), 4096);
+}
+
+}  // namespace
+}  // namespace exactsplit
