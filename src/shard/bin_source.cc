@@ -285,21 +285,20 @@ BinSource::BlockConsumer BinSource::create_inserter(const BlockColumn& column) c
 void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const Output& output) const {
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   const BlockColumn stored = describe_column(column);
-  const std::vector<Range> runs =
-      list_missing_runs(*pieces, [&](const Piece& piece) { return !blocks_.may_find_block(piece, stored); });
   std::optional<Output> coarse_output;
   InputRead read{.needs_block = [&](const Piece& piece) { return should_keep_block(piece, stored, reuse); },
                  .consume_block = create_inserter(stored)};
-  for (auto run = runs.begin(); read.indices.end < pieces->pieces.size();) {
-    if (run != runs.end() && run->begin == read.indices.end) {
-      read.indices = *run++;
-      read_input(*pieces, column, read, output);
-      continue;
-    }
+  while (read.indices.end < pieces->pieces.size()) {
     read.indices = {read.indices.end, read.indices.end + 1};
     const Piece& piece = pieces->pieces[read.indices.begin];
     const std::optional<PieceBlock> found = blocks_.find_block(shard, piece, stored);
     if (!found) {
+      // The read has the rows that list_reads has announced.
+      const auto extends_read = [&](const Piece& next) {
+        return next.rows.begin == join_rows(*pieces, read.indices).end && !blocks_.may_find_block(next, stored);
+      };
+      while (read.indices.end < pieces->pieces.size() && extends_read(pieces->pieces[read.indices.end]))
+        ++read.indices.end;
       read_input(*pieces, column, read, output);
       continue;
     }

@@ -12,7 +12,7 @@
 namespace exactsplit {
 namespace {
 
-CacheKey get_memory_key(const BlockKey& key) { return {fmt::format("small_block/{}/{}", key.stripe, key.column)}; }
+CacheKey get_memory_key(const BlockKey& key) { return {"small_block/" + key.stripe + key.column}; }
 
 Buffer copy_to_buffer(JobCache& cache, ByteView bytes) {
   Buffer buffer = cache.allocate_buffer(bytes.size());
@@ -37,12 +37,13 @@ BlockColumn BlockTable::describe_column(const ManifestColumn& column) const {
 }
 
 BlockKey BlockTable::get_key(const Piece& piece, RowRange rows, const BlockColumn& column, bool is_complete) const {
-  // A precision in the format would measure the width of each character, which takes a microsecond.
+  // A task builds several keys for each block, and formatting them would take a tenth of its time.
   constexpr size_t kDigestSize = 32;
-  return {piece.stripe_digest,
-          fmt::format("{}/{}/{}{}", is_complete ? "bins" : "part", ByteView(column.digest).substr(0, kDigestSize),
-                      orders_.get_rules(piece).substr(0, kDigestSize), piece.format_rows(rows)),
-          column.group};
+  BlockKey key{piece.stripe_digest, {}, column.group};
+  key.column.reserve(3 * kDigestSize);
+  key.column.append(is_complete ? "bins/" : "part/").append(column.digest, 0, kDigestSize).append("/");
+  key.column.append(orders_.get_rules(piece).substr(0, kDigestSize)).append(piece.format_rows(rows));
+  return key;
 }
 
 SharedBuffer BlockTable::find_import(const BlockKey& key) const {
@@ -70,6 +71,7 @@ void BlockTable::erase_content(const BlockKey& key) const {
 
 std::optional<RowRange> BlockTable::find_block_rows(const Piece& piece, const BlockColumn& column,
                                                     bool is_complete) const {
+  if (!is_complete && context_.job->settings.filter.empty()) return std::nullopt;
   for (const RowRange rows : piece.block_rows) {
     if (contains_content(get_key(piece, rows, column, is_complete)) &&
         (rows == piece.rows || !orders_.is_sorted(piece) || orders_.contains_order(piece, rows))) {
@@ -128,6 +130,7 @@ bool BlockTable::may_find_block(const Piece& piece, const BlockColumn& column) c
 std::optional<PieceBlock> BlockTable::find_block(RowRange shard, const Piece& piece, const BlockColumn& column) const {
   for (const bool is_complete : {true, false}) {
     for (const RowRange rows : piece.block_rows) {
+      if (!is_complete && context_.job->settings.filter.empty()) break;
       std::optional<PieceBlock> found = load_block(piece, rows, column, is_complete);
       if (found && (is_complete || has_counted_bins(shard, piece, *found))) return found;
     }

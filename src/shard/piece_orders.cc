@@ -48,11 +48,11 @@ bool PieceOrders::is_sorted(const Piece& piece) const {
 }
 
 BlockKey PieceOrders::get_block_key(const Piece& piece, RowRange rows) const {
-  return {piece.stripe_digest, fmt::format("order/{:.32}{}", rules_digest_, piece.format_rows(rows))};
+  return {piece.stripe_digest, "order/" + rules_digest_.substr(0, 32) + piece.format_rows(rows)};
 }
 
 CacheKey PieceOrders::get_cache_key(const Piece& piece, RowRange rows) const {
-  return {fmt::format("{}/{}", get_block_key(piece, rows).column, piece.stripe_digest)};
+  return {get_block_key(piece, rows).column + "/" + piece.stripe_digest};
 }
 
 bool PieceOrders::contains_order(const Piece& piece, RowRange rows) const {

@@ -11,9 +11,8 @@
 #include "input/text_batches.h"
 #include "model/job.h"
 #include "model/text.h"
-#include "shard/chunked_read.h"
 #include "shard/class_summary.h"
-#include "shard/shard_history.h"
+#include "shard/piece_cache.h"
 
 namespace exactsplit {
 namespace {
@@ -117,37 +116,26 @@ CacheKey create_class_key(const JobContext& context, const RowIdentity& identity
   return {fmt::format("classes/{}/{}", compute_class_rules_digest(context), identity.digest)};
 }
 
-// Copies the classes of the rows that `shard` shares with cached shards without invalid rows, and adds them to
-// `summary`. Returns the other rows.
-RangeSet copy_cached_classes(const JobContext& context, RowRange shard, std::span<uint8_t> classes,
-                             ClassSummary& summary) {
-  return copy_overlapping_rows(context, shard, [&](const ShardOverlap& overlap) {
-    const auto source = context.cache->find_object<const ClassifiedShard>(create_class_key(context, *overlap.source));
-    if (!source || source->summary.invalid_row_count > 0) return false;
-    const auto source_classes = std::span(source->classes).subspan(overlap.source_offset, overlap.rows.size());
-    std::ranges::copy(source_classes, classes.subspan(overlap.rows.begin - shard.begin).begin());
-    for (const uint8_t row_class : source_classes)
-      ++(row_class == kFilteredRowClass ? summary.filtered_row_count : summary.class_counts[row_class]);
-    return true;
-  });
-}
-
 void record_filtered_rows(const JobContext& context, RowRange shard, const RowClasses& classes) {
   if (!context.job->settings.filter.empty() && !uses_filtered_rows(context.kind, context.parameters))
     context.dataset->record_filtered_rows(shard, classes);
 }
 
 SizedObject<const ClassifiedShard> classify_shard(const JobContext& context, RowRange shard) {
-  RowClasses classes(shard.size());
+  const auto classify_piece = [&](RowRange rows) {
+    Bytes classes(rows.size(), 0);
+    const ClassSummary summary =
+        classify_chunk(context, rows, {reinterpret_cast<uint8_t*>(classes.data()), classes.size()});
+    return PieceData{std::move(classes), summary.encode_summary(), summary.invalid_row_count == 0};
+  };
+  RowClasses classes;
+  classes.reserve(shard.size());
   ClassSummary summary(context.job->settings.get_class_count());
-  const RangeSet missing_rows = copy_cached_classes(context, shard, classes, summary);
-  for (const RowRange range : missing_rows.get_ranges()) {
-    const std::vector<Bytes> chunk_summaries =
-        read_in_chunks(context, list_class_columns(context.job->settings), range, [&](RowRange rows) {
-          return classify_chunk(context, rows, std::span(classes).subspan(rows.begin - shard.begin, rows.size()))
-              .encode_summary();
-        });
-    for (const Bytes& encoded : chunk_summaries) summary.add_encoded_summary(encoded);
+  for (const PieceData& piece :
+       read_pieces(context, fmt::format("piece_classes/{}/", compute_class_rules_digest(context)),
+                   list_class_columns(context.job->settings), shard, classify_piece)) {
+    classes.insert(classes.end(), piece.row_values.begin(), piece.row_values.end());
+    summary.add_encoded_summary(piece.summary);
   }
   record_filtered_rows(context, shard, classes);
   const uint64_t size_bytes = classes.size() + summary.encode_summary().size();

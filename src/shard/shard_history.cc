@@ -1,10 +1,9 @@
 #include "shard/shard_history.h"
 
 #include <algorithm>
-#include <map>
+#include <tuple>
 
 #include "input/dataset.h"
-#include "shard/row_classes.h"
 
 namespace exactsplit {
 namespace {
@@ -14,33 +13,6 @@ constexpr const char* kHistoryKey = "shard_history";
 constexpr size_t kMaxShardCount = 1024;
 constexpr size_t kMaxSegmentCount = size_t{1} << 15;
 constexpr size_t kMaxAssignmentCount = 16;
-// Each source costs a cache lookup for each column that the shard lacks.
-constexpr size_t kMaxOverlapCount = 64;
-
-// By file digest: the file's rows in the shard, and the dataset's number of the first of them.
-using FileIndex = std::map<std::array<char, 32>, std::pair<Range, uint64_t>>;
-
-void append_overlaps(const FileIndex& files, const ShardOverlap& prototype, std::vector<ShardOverlap>& overlaps) {
-  uint64_t segment_offset = 0;
-  for (const FileSegment& segment : prototype.source->segments) {
-    const uint64_t offset = std::exchange(segment_offset, segment_offset + segment.rows.size());
-    const auto file = files.find(segment.file_digest);
-    if (file == files.end()) continue;
-    const auto& [file_rows, first_row] = file->second;
-    const Range common = file_rows.compute_intersection(segment.rows);
-    if (common.empty()) continue;
-    ShardOverlap overlap = prototype;
-    overlap.rows = {first_row + (common.begin - file_rows.begin), first_row + (common.end - file_rows.begin)};
-    overlap.source_offset = offset + (common.begin - segment.rows.begin);
-    if (!overlaps.empty() && overlaps.back().source == overlap.source &&
-        overlaps.back().rows.end == overlap.rows.begin &&
-        overlaps.back().source_offset + overlaps.back().rows.size() == overlap.source_offset) {
-      overlaps.back().rows.end = overlap.rows.end;
-    } else {
-      overlaps.push_back(std::move(overlap));
-    }
-  }
-}
 
 }  // namespace
 
@@ -61,14 +33,9 @@ ShardHistory::Assignments ShardHistory::copy_assignments() const {
 
 void ShardHistory::record_assignment(const JobContext& context, std::span<const RowRange> shards) {
   shards = shards.first(std::min(shards.size(), kMaxShardCount));
-  Assignment latest{context.job_id,
-                    context.dataset->get_numbering_digest(),
-                    compute_class_rules_digest(context),
-                    {shards.begin(), shards.end()}};
+  Assignment latest{context.dataset->get_numbering_digest(), {shards.begin(), shards.end()}};
   for (const RowRange shard : shards) latest.identities.push_back(context.dataset->identify_rows(shard));
-  const auto get_key = [](const Assignment& entry) {
-    return std::tie(entry.numbering_digest, entry.class_rules_digest, entry.shards);
-  };
+  const auto get_key = [](const Assignment& entry) { return std::tie(entry.numbering_digest, entry.shards); };
   const std::lock_guard lock(mutex_);
   const auto known =
       std::ranges::find_if(assignments_, [&](auto& other) { return get_key(*other) == get_key(latest); });
@@ -99,52 +66,6 @@ RangeSet ShardHistory::find_assigned_rows(const Dataset& dataset) const {
     if (!rows.empty()) break;
   }
   return rows;
-}
-
-std::vector<ShardOverlap> ShardHistory::find_overlaps(const JobContext& context, RowRange shard) const {
-  const std::shared_ptr<const RowIdentity> identity = context.dataset->identify_rows(shard);
-  FileIndex files;
-  for (uint64_t row = shard.begin; const FileSegment& segment : identity->segments) {
-    files.try_emplace(segment.file_digest, segment.rows, std::exchange(row, row + segment.rows.size()));
-  }
-  const std::string class_rules_digest = compute_class_rules_digest(context);
-  std::vector<ShardOverlap> overlaps;
-  for (const auto& assignment : copy_assignments()) {
-    if (assignment->class_rules_digest != class_rules_digest) continue;
-    for (const auto& source : assignment->identities) {
-      if (overlaps.size() >= kMaxOverlapCount) break;
-      append_overlaps(files, {.source = source, .is_from_other_job = assignment->first_job_id != context.job_id},
-                      overlaps);
-    }
-  }
-  return overlaps;
-}
-
-std::shared_ptr<const std::vector<ShardOverlap>> get_shard_overlaps(const JobContext& context, RowRange shard) {
-  using Overlaps = const std::vector<ShardOverlap>;
-  const CacheKey key{fmt::format("overlaps/{}-{}", shard.begin, shard.end), CacheScope::kJob};
-  return context.cache->find_or_create_object<Overlaps>(key, [&]() -> SizedObject<Overlaps> {
-    const auto overlaps =
-        std::make_shared<Overlaps>(ShardHistory::get_instance(*context.cache)->find_overlaps(context, shard));
-    return {overlaps, std::span(*overlaps).size_bytes()};
-  });
-}
-
-RangeSet copy_overlapping_rows(const JobContext& context, RowRange shard,
-                               const std::function<bool(const ShardOverlap&)>& try_copy) {
-  RangeSet missing_rows(shard);
-  const auto history = ShardHistory::find_instance(*context.cache);
-  if (!history) return missing_rows;
-  for (const ShardOverlap& overlap : history->find_overlaps(context, shard)) {
-    const RangeSet rows = missing_rows.compute_intersection(RangeSet(overlap.rows));
-    for (const RowRange range : rows.get_ranges()) {
-      ShardOverlap part = overlap;
-      part.rows = range;
-      part.source_offset += range.begin - overlap.rows.begin;
-      if (try_copy(part)) missing_rows = missing_rows.compute_difference(RangeSet(range));
-    }
-  }
-  return missing_rows;
 }
 
 }  // namespace exactsplit
