@@ -73,23 +73,28 @@ HWY_INLINE Index* append_vector(Tag tag, hn::Vec<Tag> indices, hn::Vec<Tag> sign
 
 // Bins, offsets and `stride` are less than 2^15. The order of the indices is not that of the rows.
 template <bool kSkipsRows, typename Index, typename Offset>
-HWY_INLINE Index* append_group_indices(std::span<const uint16_t> bins, const Offset* offsets, uint32_t stride,
-                                       uint32_t skipped_bin, Index* end) {
+HWY_INLINE Index* append_group_indices(std::span<const uint16_t> bins, const Offset* offsets,
+                                       const CounterTables& layout, Index* end) {
+  const uint32_t stride = layout.stride;
+  const uint32_t skipped_bin = layout.skipped_bin;
   const std::conditional_t<kSkipsRows && sizeof(Index) == 2, CompressTag<int16_t>, hn::CappedTag<int16_t, kGroupSize>>
       tag;
   const hn::RepartitionToWide<decltype(tag)> word_tag;
+  const auto copies =
+      hn::Mul(hn::And(hn::Iota(tag, 0), hn::Set(tag, kCounterCopyCount - 1)), hn::Set(tag, layout.copy_stride));
   for (size_t row = 0; row < bins.size(); row += kGroupSize) {
     HWY_UNROLL(4)
     for (size_t lane = 0; lane < kGroupSize; lane += hn::Lanes(tag)) {
       const auto bin_vector = hn::LoadU(tag, reinterpret_cast<const int16_t*>(&bins[row + lane]));
       const auto tables = load_tables<kSkipsRows>(tag, offsets + row + lane, bin_vector, skipped_bin);
+      const auto cells = hn::Add(bin_vector, copies);
       if constexpr (sizeof(Index) == 2) {
-        end = append_vector<kSkipsRows>(tag, hn::MulAdd(tables, hn::Set(tag, stride), bin_vector), tables, end);
+        end = append_vector<kSkipsRows>(tag, hn::MulAdd(tables, hn::Set(tag, stride), cells), tables, end);
       } else {
         // One instruction computes bin * 1 + table * stride, which is negative for the table -1.
         const auto factors = hn::BitCast(tag, hn::Set(word_tag, stride << 16 | 1));
-        const auto lower = hn::WidenMulPairwiseAdd(word_tag, hn::InterleaveLower(tag, bin_vector, tables), factors);
-        const auto upper = hn::WidenMulPairwiseAdd(word_tag, hn::InterleaveUpper(tag, bin_vector, tables), factors);
+        const auto lower = hn::WidenMulPairwiseAdd(word_tag, hn::InterleaveLower(tag, cells, tables), factors);
+        const auto upper = hn::WidenMulPairwiseAdd(word_tag, hn::InterleaveUpper(tag, cells, tables), factors);
         end = append_vector<kSkipsRows>(word_tag, lower, lower, end);
         end = append_vector<kSkipsRows>(word_tag, upper, upper, end);
       }
@@ -107,8 +112,8 @@ HWY_INLINE Index* append_indices(std::span<const uint16_t> bins, const Offset* o
   if (tables.stride <= INT16_MAX && tables.run->max_offset <= INT16_MAX) {
     row = hwy::RoundDownTo(bins.size(), kGroupSize);
     end = tables.skipped_bin != kNoFrequentBin || tables.run->has_listed_rows
-              ? append_group_indices<true>(bins.first(row), offsets, tables.stride, tables.skipped_bin, end)
-              : append_group_indices<false>(bins.first(row), offsets, tables.stride, tables.skipped_bin, end);
+              ? append_group_indices<true>(bins.first(row), offsets, tables, end)
+              : append_group_indices<false>(bins.first(row), offsets, tables, end);
   }
 #endif
   return append_row_indices(bins.subspan(row), offsets + row, tables.stride, tables.skipped_bin, end);

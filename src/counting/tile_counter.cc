@@ -1,6 +1,7 @@
 #include "counting/tile_counter.h"
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 #include <utility>
 
@@ -41,10 +42,11 @@ HWY_EXPORT(widen_counters);
 namespace {
 
 constexpr uint32_t kRowsPerOverflow = 256;
-// Of 32-bit counters: all tables of two nodes with 16 classes and 4,096 bins, and those of one treatment, of which the
-// negative label's just fit in the L1 cache (journal/prepared-counting.md).
-constexpr size_t kMaxWideCounterBytes = size_t{576} << 10;
-constexpr size_t kMaxLiveWideCounterBytes = size_t{66} << 10;
+// Of 32-bit counters: the tables of one node with 16 classes and 4,096 bins, and those of one treatment, which must fit
+// in the L1 cache (journal/prepared-counting.md).
+constexpr size_t kMaxWideCounterBytes = size_t{288} << 10;
+constexpr size_t kMaxLiveWideCounterBytes = size_t{33} << 10;
+constexpr uint32_t kMaxCopiedStride = 128;
 // With one more shard, row counts still fit in 32 bits.
 constexpr size_t kMaxHeldRowCount = size_t{1} << 31;
 
@@ -99,11 +101,14 @@ void TileCounter::select_counter_sizes(std::span<const TableRun> runs) {
   std::ranges::transform(runs, live_counts.begin(), &TableRun::max_offset);
   const auto median = live_counts.begin() + live_counts.size() / 2;
   std::ranges::nth_element(live_counts, median);
+  const auto has_room = [&](size_t counter_count) {
+    const size_t table_bytes = counter_count * sizeof(uint32_t);
+    return table_count_ * table_bytes <= max_wide_bytes && *median * table_bytes <= kMaxLiveWideCounterBytes;
+  };
   for (Column& column : columns_) {
-    const size_t table_bytes = column.stride * sizeof(uint32_t);
-    const bool is_wide =
-        table_count_ * table_bytes <= max_wide_bytes && *median * table_bytes <= kMaxLiveWideCounterBytes;
-    column.counter_size = is_wide ? sizeof(uint32_t) : 1;
+    column.counter_size = has_room(column.stride) ? sizeof(uint32_t) : 1;
+    const bool has_copies = column.stride <= kMaxCopiedStride && has_room(size_t{column.stride} * kCounterCopyCount);
+    column.copy_count = has_copies ? kCounterCopyCount : 1;
   }
 }
 
@@ -166,7 +171,8 @@ void TileCounter::count_column(const RowSegments& segments, size_t column_index,
   const bool has_counted_rows = listed_rows.size() < selected_count;
   uint32_t* const overflows = scratch_.overflows.get_span(row_count_ / kRowsPerOverflow + 1).data();
   CounterTables tables{.counters = column.counters,
-                       .stride = column.stride,
+                       .stride = column.stride * column.copy_count,
+                       .copy_stride = column.copy_count > 1 ? column.stride : 0,
                        .skipped_bin = column.skipped_bin,
                        .overflow_end = overflows,
                        .run = segments.get_table_runs().data()};
@@ -216,8 +222,12 @@ void TileCounter::append_listed_segment(Column& column, size_t segment_index, Co
 }
 
 std::span<uint32_t> TileCounter::widen_table(const Column& column, size_t table_index) {
-  if (column.counter_size > 1)
-    return {reinterpret_cast<uint32_t*>(column.counters) + table_index * column.stride, column.stride};
+  if (column.counter_size > 1) {
+    auto* const counters = reinterpret_cast<uint32_t*>(column.counters + table_index * column.get_table_bytes());
+    for (size_t copy = 1; copy < column.copy_count; ++copy)
+      std::transform(counters, counters + column.stride, counters + copy * column.stride, counters, std::plus());
+    return {counters, column.stride};
+  }
   const std::span<uint32_t> counts = scratch_.counts.get_span(column.stride);
   HWY_DYNAMIC_DISPATCH(widen_counters)(&column.counters[table_index * column.stride], counts);
   return counts;

@@ -29,13 +29,14 @@ class TileCounter final : public TileAccumulator {
   struct Column {
     uint32_t stride = 0;
     uint32_t counter_size = 1;              // In bytes.
+    uint32_t copy_count = 1;                // Of each 32-bit counter.
     uint32_t skipped_bin = kNoFrequentBin;  // It has the rows that a table does not count.
     uint64_t increment_count = 0;           // The sum that the counters and overflows must have.
     uint8_t* counters = nullptr;            // By table index, then bin.
     std::vector<uint32_t> overflows;        // The counter index of each overflow.
     std::vector<size_t> list_offsets;       // For each shard, of its next bin in Scratch::listed_bins.
 
-    [[nodiscard]] size_t get_table_bytes() const { return size_t{stride} * counter_size; }
+    [[nodiscard]] size_t get_table_bytes() const { return size_t{stride} * copy_count * counter_size; }
   };
   struct Scratch;
   static Scratch& get_thread_scratch();
