@@ -1,0 +1,66 @@
+#include "jobs/train/leaf_sums.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "model/job.h"
+#include "shard/amount_source.h"
+
+namespace exactsplit {
+namespace {
+
+// A sum's two's complement is cut into counters of 26 bits, so that those of 2^37 shards cannot wrap.
+constexpr int kLimbBits = 26;
+constexpr size_t kLimbCount = 5;
+
+}  // namespace
+
+void append_node_sums(const BinSource& source, RowRange shard, size_t node_count,
+                      const std::function<uint32_t(size_t row)>& get_node, Counters& counters) {
+  const size_t treatment_count = source.get_context().job->settings.get_treatment_count();
+  const std::shared_ptr<const RowClasses> classes = source.get_classes(shard);
+  SumVector sums(node_count * treatment_count);
+  get_row_amounts(source, shard)->visit_rows(0, classes->size(), [&](size_t row, int64_t weight, int64_t amount) {
+    if ((*classes)[row] == kFilteredRowClass) return;
+    const size_t node_index = node_count == 1 ? 0 : get_node(row);
+    sums[node_index * treatment_count + get_class_treatment((*classes)[row])].add_row(weight, amount);
+  });
+  for (const TreatmentSums& treatment_sums : sums) {
+    for (const auto member : kSumMembers) {
+      for (size_t index = 0; index < kLimbCount; ++index)
+        counters.push_back(static_cast<uint64_t>(treatment_sums.*member >> (index * kLimbBits)) % (1U << kLimbBits));
+    }
+  }
+}
+
+std::vector<SumVector> read_node_sums(std::span<const uint64_t> counters, uint32_t treatment_count) {
+  std::vector<SumVector> nodes(counters.size() / (treatment_count * kSumMembers.size() * kLimbCount),
+                               SumVector(treatment_count));
+  auto counter = counters.begin();
+  for (SumVector& sums : nodes) {
+    for (TreatmentSums& treatment_sums : sums) {
+      for (const auto member : kSumMembers) {
+        __uint128_t bits = 0;
+        for (size_t index = 0; index < kLimbCount; ++index) bits += __uint128_t{*counter++} << (index * kLimbBits);
+        treatment_sums.*member = static_cast<Int128>(bits);
+      }
+    }
+  }
+  return nodes;
+}
+
+std::unique_ptr<Step> create_root_sum_step(const BinSource& source, uint64_t row_count, double progress) {
+  if (row_count >= kSummedRowLimit) {
+    throw_invalid_input("cannot sum amounts or weights: row_count={}, expected less than {}; select rows with input.filter",
+                        row_count, kSummedRowLimit);
+  }
+  return std::make_unique<CounterStep>("sums", ProgressRange{progress, progress}, [&source](RowRange shard) {
+    const std::vector<uint8_t> strata = source.has_strata() ? source.list_strata(shard) : std::vector<uint8_t>();
+    Counters counters;
+    append_node_sums(source, shard, std::max<size_t>(1, source.get_stratum_texts().size()),
+                     [&](size_t row) { return strata[row]; }, counters);
+    return counters;
+  });
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,109 @@
+#include "scoring/sums/propensity_check.h"
+
+#include <algorithm>
+#include <type_traits>
+#include <vector>
+
+#include "common/canonical_json.h"
+#include "common/error.h"
+#include "model/policy.h"
+#include "scoring/class_counts.h"
+#include "scoring/randomization/confounding.h"
+#include "scoring/sum_estimates.h"
+#include "scoring/sums/sum_bounds.h"
+
+namespace exactsplit {
+namespace {
+
+// A group's term is rounded down to a multiple of 2^-kTermFractionBits, so that the sum has a small denominator.
+constexpr int kTermFractionBits = 16;
+
+// Number is double or Rational.
+template <typename Number>
+Number convert_sum(Int128 value) {
+  if constexpr (std::is_same_v<Number, double>) {
+    return convert_to_double(value);
+  } else {
+    return convert_to_integer(value);
+  }
+}
+
+// Returns Cochran's Q of the treatments' estimates of the group's total weight.
+template <typename Number>
+Number compute_group_term(const Settings& settings, TotalsView root, TotalsView group) {
+  const size_t treatment_count = root.sums.size();
+  std::vector<Number> shares(treatment_count, Number(1));
+  std::vector<Number> estimates(treatment_count);
+  for (size_t treatment = 0; treatment < treatment_count; ++treatment) {
+    if (!settings.sums->propensity_column) shares[treatment] = convert_sum<Number>(root.sums[treatment].weight);
+    estimates[treatment] = convert_sum<Number>(group.sums[treatment].weight) / shares[treatment];
+  }
+  const Number share_sum = settings.sums->propensity_column ? Number(treatment_count) : convert_sum<Number>(sum_weights(root.sums));
+  const Number pooled_estimate = convert_sum<Number>(sum_weights(group.sums)) / share_sum;
+  std::vector<Number> precisions(treatment_count);
+  Number precision_sum = 0;
+  Number estimate_sum = 0;
+  for (size_t treatment = 0; treatment < treatment_count; ++treatment) {
+    const Number expected = pooled_estimate * shares[treatment] * convert_sum<Number>(root.sums[treatment].squared_weight) /
+                            convert_sum<Number>(root.sums[treatment].weight);
+    const Int128 rounded_count = settings.has_weights() ? count_treatment_rows(group.counts, treatment) : 0;
+    const Number variance = std::max(convert_sum<Number>(group.sums[treatment].squared_weight), expected) +
+                            convert_sum<Number>(rounded_count * rounded_count);
+    precisions[treatment] = shares[treatment] * shares[treatment] / variance;
+    precision_sum += precisions[treatment];
+    estimate_sum += precisions[treatment] * estimates[treatment];
+  }
+  const Number center = estimate_sum / precision_sum;
+  Number term = 0;
+  for (size_t treatment = 0; treatment < treatment_count; ++treatment)
+    term += precisions[treatment] * (estimates[treatment] - center) * (estimates[treatment] - center);
+  return term;
+}
+
+}  // namespace
+
+std::optional<Bytes> create_propensity_entry(const Settings& settings, TotalsView root, std::string_view column_name,
+                                             ColumnKind kind, const SumHistogram& histogram) {
+  const std::vector<uint32_t> group_ends = list_group_ends(kind, histogram.get_bin_count());
+  const auto visit_groups = [&](const auto& visit) {
+    uint32_t begin = 0;
+    for (const uint32_t end : group_ends) {
+      const Totals group = histogram.sum_bins(std::exchange(begin, end), end);
+      if (count_rows(group.counts) > 0) visit(group);
+    }
+  };
+  check_sum_conservation(histogram.sum_bins(0, histogram.get_bin_count()), root);
+  uint64_t limit = 60;
+  double estimate = 0;
+  visit_groups([&](TotalsView group) {
+    limit += 2 * (root.sums.size() - 1);
+    estimate += compute_group_term<double>(settings, root, group);
+  });
+  // docs/scoring-filter.md bounds the error.
+  if (estimate * (1 + 0x1p-16) + 1 <= static_cast<double>(limit)) return std::nullopt;
+  mpz_class scaled_sum = 0;
+  visit_groups([&](TotalsView group) {
+    const auto term = compute_group_term<Rational>(settings, root, group);
+    scaled_sum += (term.get_num() << kTermFractionBits) / term.get_den();
+  });
+  const Rational excess = (Rational(scaled_sum) >> kTermFractionBits) - limit;
+  return excess > 0 ? std::optional(encode_confounding_entry(column_name, excess)) : std::nullopt;
+}
+
+void throw_propensity_error(const Settings& settings, ByteView entry, const std::optional<std::string>& stratum) {
+  const std::string column = quote_text(get_confounding_column(entry));
+  const std::optional<std::string>& propensity_column = settings.sums->propensity_column;
+  throw_invalid_input(
+      "cannot estimate uplift{}: {} ({} skips this check)", format_stratum_suffix(stratum),
+      propensity_column
+          ? fmt::format("the rows contradict the propensities in column {}: weighted by them, the treatments still differ in "
+                        "column {}; give the probability with which each row got its treatment, and exclude rows in "
+                        "which a treatment had none with input.filter or treatment.strata",
+                        quote_text(*propensity_column), column)
+          : fmt::format("treatment assignment depends on column {}; give each row's probability of its treatment in "
+                        "treatment.propensity_column, or declare treatment.strata",
+                        column),
+      kBalanceCheckOption);
+}
+
+}  // namespace exactsplit
