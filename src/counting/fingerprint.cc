@@ -168,6 +168,21 @@ uint64_t sum_cell_hashes(std::span<const uint16_t> bins, const uint16_t* anchors
   return sum;
 }
 
+uint64_t hash_row_amount(int64_t weight, int64_t amount) { return mix_bits(mix_bits(amount) + weight); }
+
+Fingerprint hash_stratum_sums(uint32_t stratum_index, SumSpan sums) {
+  Fingerprint terms;
+  for (uint32_t treatment = 0; treatment < sums.size(); ++treatment) {
+    uint64_t state = compute_group(get_class_index(treatment, kNegativeLabel), stratum_index);
+    for (const auto member : kSumMembers) {
+      state = mix_bits(state + static_cast<uint64_t>(sums[treatment].*member));
+      state = mix_bits(state + static_cast<uint64_t>(sums[treatment].*member >> 64));
+    }
+    terms += hash_state(state);
+  }
+  return terms;
+}
+
 Fingerprint hash_column_sum(std::string_view column_name, uint64_t column_sum) {
   return hash_state(compute_fingerprint_key(column_name) + column_sum);
 }

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "counting/bin_column.h"
+#include "model/sums.h"
 
 // The data fingerprint, as docs/fingerprint.md defines it. Both versions are permanent. All functions are thread-safe.
 namespace exactsplit {
@@ -57,5 +58,9 @@ uint64_t sum_cell_hashes(std::span<const uint16_t> bins, const uint16_t* anchors
 // Return the terms of the fingerprint, given the sum over all rows.
 Fingerprint hash_column_sum(std::string_view column_name, uint64_t column_sum);
 Fingerprint hash_class_count(uint32_t class_index, uint32_t stratum_index, uint64_t row_count);
+
+// In a job with sums, these return the first term of a row's `row_sum`, and a stratum's terms of the fingerprint.
+uint64_t hash_row_amount(int64_t weight, int64_t amount);
+Fingerprint hash_stratum_sums(uint32_t stratum_index, SumSpan sums);
 
 }  // namespace exactsplit

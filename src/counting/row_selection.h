@@ -32,6 +32,9 @@ class RowSelection {
     return std::span(mask_).size_bytes() + std::span(sparse_rows_).size_bytes();
   }
 
+  // Returns the constructor's `mask`.
+  [[nodiscard]] std::span<const uint64_t> get_mask() const { return mask_; }
+
   // Returns the selected ones of `values`, which begin at `first_row`. The result lies in `values` or in `buffer`.
   // Value is uint16_t, float or double.
   template <typename Value>

@@ -134,7 +134,8 @@ const ProgramTraits& get_program_traits(std::string_view kind) {
 
 void validate_request(const std::string& kind, const nlohmann::json& parameters, const Job& job,
                       const Manifest* manifest) {
-  if (job.settings.sums) throw_refused("cannot run the job: amounts and weights are not available yet");
+  if (job.settings.sums && !get_program_traits(kind).freezes_columns)
+    throw_refused("invalid job: the kind {} takes no outcome, weight_column or propensity_column", quote_text(kind));
   get_program_kind(kind).validate(parameters, job);
   if (get_program_traits(kind).freezes_columns) check_numeric_types(job);
   if (get_program_traits(kind).grows_policy) check_types_are_used(job.settings);

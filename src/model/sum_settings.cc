@@ -6,6 +6,7 @@
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "model/policy.h"
 #include "model/settings_fields.h"
 
 namespace exactsplit {
@@ -52,7 +53,12 @@ void check_criterion(const JsonField& root, const Settings& settings) {
           fmt::format(R"("auto", "payoff", "interaction" or "euclidean", because the job has {})", kSumKeys));
 }
 
-void check_cutoff(const JsonField& field, const CutoffSettings& cutoff) {
+void check_cutoff(const JsonField& field, const CutoffSettings& cutoff, const Settings& settings) {
+  // Strata differ in their number of treatments, each of which stands for the whole population.
+  if (settings.treatment.strata && settings.sums->weight_column && settings.sums->propensity_column &&
+      !is_searched_by_stratum(cutoff))
+    field.throw_invalid(
+        R"(with strata, weights and propensities, a cutoff needs the scope "leaf" or the objective "uplift")");
   if (cutoff.objective == Objective::kKs || cutoff.objective == Objective::kF1) {
     field.get_member("objective")
         .throw_unexpected(fmt::format(R"("volume", "profit" or "uplift", because the job has {})", kSumKeys));
@@ -111,7 +117,7 @@ void check_sum_settings(const JsonField& root, const Settings& settings) {
   if (settings.tree) check_criterion(root, settings);
   if (settings.cutoffs.empty()) return;
   const std::vector<JsonField> fields = root.get_member("cutoffs").list_elements();
-  for (size_t index = 0; index < fields.size(); ++index) check_cutoff(fields[index], settings.cutoffs[index]);
+  for (size_t index = 0; index < fields.size(); ++index) check_cutoff(fields[index], settings.cutoffs[index], settings);
 }
 
 void write_sum_settings(const Settings& settings, nlohmann::json& document) {

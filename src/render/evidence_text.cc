@@ -10,17 +10,22 @@
 #include "render/text_table.h"
 #include "scoring/evidence.h"
 #include "scoring/stratum.h"
+#include "scoring/sum_estimates.h"
 #include "scoring/treatment_assignment.h"
 
 namespace exactsplit {
 namespace {
 
-std::string format_z_score(const Settings& settings, CountSpan counts, std::array<uint32_t, 2> treatments) {
+std::string format_z_score(const Policy& policy, const PolicyNode& node, std::array<uint32_t, 2> treatments) {
+  const CountSpan counts = node.counts;
+  Settings settings{.format = policy.settings.format, .payoffs = policy.settings.payoffs, .sums = policy.settings.sums};
+  if (settings.sums)
+    settings.sums->variance_prior = compute_variance_prior(settings, policy.find_node(1, node.stratum)->get_totals());
   const auto [challenger, incumbent] = treatments;
   if (count_treatment_rows(counts, challenger) == 0 || count_treatment_rows(counts, incumbent) == 0) return "-";
-  const double difference = round_to_double(compute_mean_payoff(settings.payoffs, counts, challenger) -
-                                            compute_mean_payoff(settings.payoffs, counts, incumbent));
-  const double variance = round_to_double(compute_difference_variance(settings, counts, treatments));
+  const double difference = round_to_double(compute_mean_payoff(settings, node.get_totals(), challenger) -
+                                            compute_mean_payoff(settings, node.get_totals(), incumbent));
+  const double variance = round_to_double(compute_difference_variance(settings, node.get_totals(), treatments));
   return fmt::format("{:.2f}", difference == 0 ? 0 : difference / std::sqrt(variance));
 }
 
@@ -34,7 +39,7 @@ std::string describe_origin(const Policy& policy, const PolicyNode& node) {
   return fmt::format("{} replaced {} {} at z = {}", format_treatment(policy.settings, node.treatment),
                      format_treatment(policy.settings, replaced),
                      origin == &node ? "here" : fmt::format("in node {}", format_node_id(*origin)),
-                     format_z_score(policy.settings, origin->counts, {node.treatment, replaced}));
+                     format_z_score(policy, *origin, {node.treatment, replaced}));
 }
 
 std::string describe_root_evidence(const Policy& policy) {
@@ -77,9 +82,9 @@ std::string describe_evidence(const Policy& policy, const PolicyNode& node) {
   }
   ClassCounts other_counts = node.counts;
   clear_treatment_counts(other_counts, node.treatment);
-  const uint32_t alternative = find_best_treatment(settings, other_counts);
+  const uint32_t alternative = find_best_treatment(settings, {other_counts, node.sums});
   return fmt::format("{}; the best alternative here, {}, has z = {}", origin, format_treatment(settings, alternative),
-                     format_z_score(settings, node.counts, {alternative, node.treatment}));
+                     format_z_score(policy, node, {alternative, node.treatment}));
 }
 
 std::string describe_replaced_treatment(const Policy& policy, const PolicyCutoff& rule) {

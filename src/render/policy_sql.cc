@@ -127,6 +127,7 @@ void check_name_is_distinct(const std::string& name, const Settings& settings) {
   std::ranges::for_each(settings.cutoffs, check_other_name, &CutoffSettings::score);
   std::ranges::for_each(settings.filter, check_other_name, &FilterCondition::column);
   check_other_name(settings.label.column);
+  std::ranges::for_each(settings.list_summed_columns(), check_other_name);
   if (settings.treatment.column) check_other_name(*settings.treatment.column);
   if (settings.treatment.strata) check_other_name(*settings.treatment.strata);
 }

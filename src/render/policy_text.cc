@@ -8,22 +8,30 @@
 #include "render/evidence_text.h"
 #include "render/rule_text.h"
 #include "render/runner_up_table.h"
+#include "scoring/sum_estimates.h"
 
 namespace exactsplit {
 namespace {
 
-uint64_t sum_counts(const ClassCounts& counts) { return std::reduce(counts.begin(), counts.end()); }
+uint64_t sum_counts(CountSpan counts) { return std::reduce(counts.begin(), counts.end()); }
+
+// Returns text such as "14.10% positive", or with sums, "mean payoff 12.5".
+std::string describe_outcome(const Settings& settings, TotalsView totals, uint32_t treatment) {
+  if (!settings.sums)
+    return format_positive_rate({totals.counts.begin(), totals.counts.end()}, treatment) + " positive";
+  if (count_treatment_rows(totals.counts, treatment) == 0) return "no rows";
+  return fmt::format("mean payoff {:.6g}", round_to_double(compute_mean_value(settings, totals, treatment)));
+}
 
 // Returns text such as "-> apr_12 (310 rows, 14.10% positive, control 9.00% positive)".
-std::string describe_decision(const Settings& settings, const ClassCounts& counts, std::optional<uint32_t> treatment) {
-  const uint64_t row_count = sum_counts(counts);
-  if (!settings.treatment.column)
-    return fmt::format("({} rows, {} positive)", row_count, format_positive_rate(counts, 0));
+std::string describe_decision(const Settings& settings, TotalsView totals, std::optional<uint32_t> treatment) {
+  const uint64_t row_count = sum_counts(totals.counts);
+  if (!settings.treatment.column) return fmt::format("({} rows, {})", row_count, describe_outcome(settings, totals, 0));
   if (!treatment) return fmt::format("({} rows)", row_count);
   const std::string control_rate =
-      *treatment == 0 ? "" : fmt::format(", control {} positive", format_positive_rate(counts, 0));
-  return fmt::format("-> {} ({} rows, {} positive{})", format_treatment(settings, *treatment), row_count,
-                     format_positive_rate(counts, *treatment), control_rate);
+      *treatment == 0 ? "" : fmt::format(", control {}", describe_outcome(settings, totals, 0));
+  return fmt::format("-> {} ({} rows, {}{})", format_treatment(settings, *treatment), row_count,
+                     describe_outcome(settings, totals, *treatment), control_rate);
 }
 
 std::string render_summary(const Policy& policy) {
@@ -33,8 +41,17 @@ std::string render_summary(const Policy& policy) {
     text += fmt::format("Filter     {} (removed {} more rows)\n", describe_filter(settings.filter),
                         policy.filtered_row_count);
   }
-  text += fmt::format("Label      {}: {} is positive\n", format_name(settings.label.column),
-                      format_name(settings.label.values[1]));
+  if (settings.has_outcome()) {
+    text += fmt::format("Outcome    {}, in units of {:g}; a payoff is that amount minus the treatment's cost\n",
+                        format_name(settings.label.column), round_to_double(*settings.sums->resolution));
+  } else {
+    text += fmt::format("Label      {}: {} is positive\n", format_name(settings.label.column),
+                        format_name(settings.label.values[1]));
+  }
+  if (settings.sums && settings.sums->weight_column)
+    text += fmt::format("Weight     {}\n", format_name(*settings.sums->weight_column));
+  if (settings.sums && settings.sums->propensity_column)
+    text += fmt::format("Propensity {}\n", format_name(*settings.sums->propensity_column));
   if (settings.treatment.column) {
     text += fmt::format("Treatment  {}: {} (the first is the control)\n", format_name(*settings.treatment.column),
                         fmt::join(std::views::transform(settings.treatment.values, format_name), ", "));
@@ -47,7 +64,7 @@ void append_subtree(const Policy& policy, const PolicyNode& node, std::string_vi
   text.append(2 * std::bit_width(node.id), ' ').append(condition);
   if (!node.split) {
     text += fmt::format(": leaf {}{} {}\n", format_node_id(node), format_fixed_mark(policy.settings, node),
-                        describe_decision(policy.settings, node.counts, node.treatment));
+                        describe_decision(policy.settings, node.get_totals(), node.treatment));
     return;
   }
   // Runner-ups and `init --regrow` refer to inner nodes by id.
@@ -68,7 +85,7 @@ std::string render_leaves(const Policy& policy) {
   for (const PolicyNode& node : policy.nodes) {
     if (node.split) continue;
     text += fmt::format("  leaf {}: {}\n    {}\n", format_node_id(node), describe_rule(policy, node),
-                        describe_decision(policy.settings, node.counts, node.treatment));
+                        describe_decision(policy.settings, node.get_totals(), node.treatment));
     if (has_treatments) text += fmt::format("    {}\n", describe_evidence(policy, node));
   }
   return text;
@@ -83,8 +100,9 @@ std::string render_cutoff(const Policy& policy, const CutoffSettings& settings) 
                                                              : describe_stratum(policy.settings, cutoff.stratum);
     text += fmt::format("  {}: select {}", scope, describe_selection(settings, cutoff));
     if (cutoff.status == CutoffStatus::kSelected) {
-      text += fmt::format(" {}{}, value {:.6g}", describe_decision(policy.settings, cutoff.counts, cutoff.treatment),
-                          describe_replaced_treatment(policy, cutoff), cutoff.value);
+      text +=
+          fmt::format(" {}{}, value {:.6g}", describe_decision(policy.settings, cutoff.get_totals(), cutoff.treatment),
+                      describe_replaced_treatment(policy, cutoff), cutoff.value);
     }
     text += '\n';
   }

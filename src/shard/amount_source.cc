@@ -87,21 +87,26 @@ std::shared_ptr<const RowAmounts> get_row_amounts(const BinSource& source, RowRa
       source.get_state_key(kAmountsType, shard), [&] { return create_sized_object(read_row_amounts(source, shard)); });
 }
 
-AmountSource::AmountSource(const BinSource& source)
-    : source_(source),
-      registration_(get_exchange(source.get_context())
-                        .register_handler(get_method(source), [&source](RowRange shard, ByteView /*argument*/) {
-                          return encode_row_amounts(*get_row_amounts(source, shard));
-                        })) {}
+AmountSource::AmountSource(const BinSource& source) : source_(source) {
+  if (!source.get_context().job->settings.sums) return;
+  registration_ = get_exchange(source.get_context())
+                      .register_handler(get_method(source), [&source](RowRange shard, ByteView /*argument*/) {
+                        return encode_row_amounts(*get_row_amounts(source, shard));
+                      });
+}
 
 AmountSource::~AmountSource() {
+  if (!source_.get_context().job->settings.sums) return;
   source_.get_context().cache->erase_entries_with_prefix(source_.get_state_prefix(kSummedRowsType));
 }
 
 std::shared_ptr<const SummedRows> AmountSource::get_summed_rows(RowRange shard, const RowSegments& segments,
                                                                 std::span<const uint32_t> node_indices,
                                                                 bool is_shared) const {
-  const auto create_rows = [&] { return create_sized_object(SummedRows(segments, *fetch_row_amounts(source_, shard))); };
+  if (!source_.get_context().job->settings.sums) return nullptr;
+  const auto create_rows = [&] {
+    return create_sized_object(SummedRows(segments, *fetch_row_amounts(source_, shard)));
+  };
   if (!is_shared) return create_rows().object;
   CacheKey key = source_.get_state_key(kSummedRowsType, shard);
   key.name.append(reinterpret_cast<const char*>(node_indices.data()), node_indices.size_bytes());

@@ -17,13 +17,14 @@ std::shared_ptr<const RowAmounts> get_row_amounts(const BinSource& source, RowRa
 // requests. Create and destroy it between steps. Thread-safe.
 class AmountSource {
  public:
-  // `source`, whose job has sums, must outlive this object.
+  // `source` must outlive this object.
   explicit AmountSource(const BinSource& source);
   AmountSource(const AmountSource&) = delete;
   AmountSource& operator=(const AmountSource&) = delete;
   ~AmountSource();
 
   // `segments` are those of `node_indices` in `shard`. If `is_shared`, the result is cached until the step ends.
+  // Returns null in a job without sums.
   [[nodiscard]] std::shared_ptr<const SummedRows> get_summed_rows(RowRange shard, const RowSegments& segments,
                                                                   std::span<const uint32_t> node_indices,
                                                                   bool is_shared) const;

@@ -38,6 +38,11 @@ Bytes ClassSummary::encode_summary() const {
   writer.write_varint(invalid_row_count);
   write_values(unknown_labels, writer);
   write_values(unknown_treatments, writer);
+  writer.write_varint(invalid_amounts.row_count);
+  if (invalid_amounts.row_count > 0) {
+    writer.write_varint(invalid_amounts.first_row);
+    writer.write_string(invalid_amounts.first_cells);
+  }
   return writer.take_bytes();
 }
 
@@ -48,6 +53,12 @@ void ClassSummary::add_encoded_summary(ByteView encoded) {
   invalid_row_count += reader.read_varint();
   add_encoded_values(reader, unknown_labels);
   add_encoded_values(reader, unknown_treatments);
+  if (const uint64_t row_count = reader.read_varint(); row_count > 0) {
+    InvalidAmounts added{invalid_amounts.row_count + row_count, reader.read_varint(),
+                         std::string(reader.read_string())};
+    invalid_amounts.row_count = added.row_count;
+    if (added.first_row < invalid_amounts.first_row) invalid_amounts = std::move(added);
+  }
 }
 
 }  // namespace exactsplit

@@ -27,6 +27,13 @@ class UnknownValues {
   std::map<std::string, Occurrences> values_;
 };
 
+// The rows whose amount, weight or propensity is missing or outside its limits.
+struct InvalidAmounts {
+  uint64_t row_count = 0;
+  uint64_t first_row = UINT64_MAX;  // In the inventory's numbering.
+  std::string first_cells;          // Describes those cells of the first row.
+};
+
 // The result of validating a set of rows. Each row is counted in a class, or as filtered, or as invalid.
 struct ClassSummary {
   explicit ClassSummary(uint32_t class_count) : class_counts(class_count) {}
@@ -40,6 +47,7 @@ struct ClassSummary {
   uint64_t invalid_row_count = 0;  // Rows that pass input.filter and have an unknown label or treatment.
   UnknownValues unknown_labels;
   UnknownValues unknown_treatments;
+  InvalidAmounts invalid_amounts;  // invalid_row_count includes them.
 };
 
 }  // namespace exactsplit

@@ -12,6 +12,8 @@
 #include "common/hash.h"
 #include "counting/fingerprint.h"
 #include "input/dataset.h"
+#include "model/job.h"
+#include "shard/amount_source.h"
 #include "shard/shared_tasks.h"
 
 namespace exactsplit {
@@ -88,6 +90,7 @@ class ColumnSums::Anchors {
         columns_[index] = source.get_column(shard, *columns[index], Reuse::kExpected);
       } else {
         classes_ = source.get_classes(shard);
+        if (source.get_context().job->settings.sums) amounts_ = get_row_amounts(source, shard);
         if (source.has_strata()) strata_ = source.list_strata(shard);
       }
     });
@@ -97,6 +100,7 @@ class ColumnSums::Anchors {
     if (is_complete_.exchange(true)) return;
     columns_.clear();
     classes_.reset();
+    amounts_.reset();
     strata_ = std::vector<uint8_t>();
   }
 
@@ -113,6 +117,11 @@ class ColumnSums::Anchors {
       std::array<uint64_t, kChunkRowCount> row_sums{};
       const size_t row_count = std::min<size_t>(kChunkRowCount, rows.end - first_row);
       add_fingerprint_columns(keyed_columns, first_row, std::span(row_sums).first(row_count));
+      if (amounts_) {
+        amounts_->visit_rows(first_row, first_row + row_count, [&](size_t row, int64_t weight, int64_t amount) {
+          row_sums[row - first_row] += hash_row_amount(weight, amount);
+        });
+      }
       for (size_t row = first_row; row < first_row + row_count; ++row) {
         const uint8_t class_index = (*classes_)[row];
         anchors[row] = class_index == kFilteredRowClass
@@ -129,6 +138,7 @@ class ColumnSums::Anchors {
   // From the reads until the anchors are complete.
   std::vector<std::optional<BinColumn>> columns_;
   std::shared_ptr<const RowClasses> classes_;
+  std::shared_ptr<const RowAmounts> amounts_;  // Null in a job without sums.
   std::vector<uint8_t> strata_;
 };
 

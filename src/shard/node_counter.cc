@@ -199,6 +199,8 @@ class NodeCounter::Builder final : public PartialBuilder {
     }
     const std::shared_ptr<const RowSegments> segments = owner_.get_segments(shard, nodes_);
     block_fetcher_.receive_blocks();
+    accumulator_->set_summed_rows(
+        owner_.amounts_.get_summed_rows(shard, *segments, nodes_.node_indices, nodes_.is_shared));
     std::optional<Bytes> partial;
     const auto count_columns = [&](std::span<const BinConsumer> observers) {
       partial = accumulator_->add_shard(*segments, is_last, [&](size_t index, const BinConsumer& consume) {

@@ -6,6 +6,7 @@
 
 #include "counting/row_segments.h"
 #include "counting/statistic.h"
+#include "shard/amount_source.h"
 #include "shard/bin_source.h"
 #include "shard/block_transfer.h"
 #include "shard/column_sums.h"
@@ -49,6 +50,7 @@ class NodeCounter {
   const Statistic& statistic_;
   mutable ShardRouter router_;
   mutable BlockTransfer block_transfer_;
+  AmountSource amounts_{source_};
 };
 
 }  // namespace exactsplit

@@ -11,6 +11,7 @@
 #include "input/text_batches.h"
 #include "model/job.h"
 #include "model/text.h"
+#include "shard/amount_reader.h"
 #include "shard/class_summary.h"
 #include "shard/piece_cache.h"
 
@@ -55,12 +56,23 @@ ClassColumn read_class_column(const Dataset& dataset, const std::string& column_
   return column;
 }
 
+// An outcome's label is whether its y is not 0.
+ClassColumn convert_amounts_to_labels(std::span<const int64_t> amounts) {
+  ClassColumn column{std::vector<uint8_t>(amounts.size())};
+  std::ranges::transform(amounts, column.value_indices.begin(),
+                         [](int64_t amount) { return amount == 0 ? kNegativeLabel : kPositiveLabel; });
+  return column;
+}
+
 // Fills `classes`, which starts as zeros, for the chunk `rows`.
 ClassSummary classify_chunk(const JobContext& context, RowRange rows, std::span<uint8_t> classes) {
   const Settings& settings = context.job->settings;
   const Dataset& dataset = *context.dataset;
   mark_filtered_rows(context, rows, classes);
-  const ClassColumn labels = read_class_column(dataset, settings.label.column, settings.label.values, rows, classes);
+  const ChunkAmounts amounts = settings.sums ? read_chunk_amounts(context, rows, classes) : ChunkAmounts();
+  const ClassColumn labels =
+      settings.has_outcome() ? convert_amounts_to_labels(amounts.amounts)
+                             : read_class_column(dataset, settings.label.column, settings.label.values, rows, classes);
   const ClassColumn treatments = settings.treatment.column ? read_class_column(dataset, *settings.treatment.column,
                                                                                settings.treatment.values, rows, classes)
                                                            : ClassColumn{std::vector<uint8_t>(rows.size())};
@@ -78,6 +90,8 @@ ClassSummary classify_chunk(const JobContext& context, RowRange rows, std::span<
       ++summary.class_counts[get_class_index(treatment, label)];
     }
   }
+  summary.invalid_amounts = amounts.invalid;
+  summary.invalid_row_count += amounts.invalid.row_count;
   summary.unknown_labels = labels.unknown_values;
   summary.unknown_treatments = treatments.unknown_values;
   return summary;
@@ -86,7 +100,8 @@ ClassSummary classify_chunk(const JobContext& context, RowRange rows, std::span<
 std::vector<std::string> list_class_columns(const Settings& settings) {
   std::vector<std::string> names(settings.filter.size());
   std::ranges::transform(settings.filter, names.begin(), &FilterCondition::column);
-  names.push_back(settings.label.column);
+  if (!settings.has_outcome()) names.push_back(settings.label.column);
+  for (const std::string& name : settings.list_summed_columns()) names.push_back(name);
   if (settings.treatment.column) names.push_back(*settings.treatment.column);
   return names;
 }
@@ -99,6 +114,12 @@ std::string compute_class_digest(const std::string& input_digest, const Settings
   writer.write_string(settings.treatment.column.value_or(""));
   writer.write_varint(settings.treatment.values.size());
   for (const std::string& value : settings.treatment.values) writer.write_string(value);
+  if (settings.sums) {
+    writer.write_string("");  // No filter column has this name.
+    writer.write_string(format_rational(settings.sums->resolution.value_or(0)));
+    writer.write_string(settings.sums->weight_column.value_or(""));
+    writer.write_string(settings.sums->propensity_column.value_or(""));
+  }
   for (const FilterCondition& condition : settings.filter) {
     writer.write_string(condition.column);
     writer.write_string(get_name(condition.comparison));

@@ -89,6 +89,14 @@ bool CsvSource::read_column(const FileSlice& slice, const std::string& column_na
 
 void CsvSource::check_column(const InputFile& file, const std::string& column_name, bool is_numeric) const {
   const TreatmentSettings& treatment = settings_.treatment;
+  for (const std::string& name : settings_.list_summed_columns()) {
+    if (name == column_name || trim_text(name) != trim_text(column_name) || !settings_.is_value_column(column_name))
+      continue;
+    throw_invalid_input(
+        "cannot read file {}: column {} is the outcome, weight or propensity column {}, because CSV names lose "
+        "surrounding spaces; remove it from the job",
+        quote_text(file.uri), quote_text(column_name), quote_text(name));
+  }
   for (const std::string& name : {settings_.label.column, treatment.column.value_or(column_name)}) {
     if (name == column_name || trim_text(name) != trim_text(column_name)) continue;
     if (settings_.is_value_column(column_name) || column_name == treatment.column ||
@@ -171,7 +179,8 @@ std::vector<CsvSource::Column> CsvSource::list_columns(const Job& job, const Set
     if (is_numeric) column.missing_texts = create_cell_rules(settings, name).get_texts_to_match();
     columns.insert(std::move(column));
   };
-  add_column(job.settings.label.column, false);
+  if (!job.settings.has_outcome()) add_column(job.settings.label.column, false);
+  for (const std::string& name : job.settings.list_summed_columns()) add_column(name, true);
   if (job.settings.treatment.column) add_column(*job.settings.treatment.column, false);
   if (settings.treatment.strata) add_column(*settings.treatment.strata, false);
   for (const std::string& name : job.settings.treatment.check_columns) add_column(name, true);

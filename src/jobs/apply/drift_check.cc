@@ -117,14 +117,17 @@ void check_category_matches(const Policy& policy, const DecisionCounts& counts,
     split_indices.push_back(index);
     if (match_counts[index] > 0) matched_categories.emplace(split->feature, *split->category);
   }
+  const TrainingRowCounter counter(policy);
   const std::vector<double> row_counts = count_node_rows(policy, counts);
   for (const size_t index : split_indices) {
     const PolicyNode& node = policy.nodes[index];
     if (matched_categories.contains({node.split->feature, *node.split->category})) continue;
     const size_t left_index = get_left_index(policy, node);
     const SplitCounts batch{row_counts[left_index], row_counts[index]};
-    const SplitCounts training{static_cast<double>(count_rows(policy.nodes[left_index].counts)),
-                               static_cast<double>(count_rows(node.counts))};
+    const SplitCounts training{
+        static_cast<double>(
+            count_rows(counter.count_training_rows(policy.nodes[left_index].get_totals(), node.stratum))),
+        static_cast<double>(count_rows(counter.count_training_rows(node.get_totals(), node.stratum)))};
     // The left child of a rare category may consist mostly of missing cells, and then changes little.
     if (2 * batch.left_count * training.row_count >= training.left_count * batch.row_count) continue;
     if (bound_probability(batch, training) * split_indices.size() > kMaxFalseRefusalProbability) continue;

@@ -8,6 +8,7 @@
 #include "jobs/evaluate/labeled_program.h"
 #include "jobs/evaluate/policy_counter.h"
 #include "jobs/policy/row_chunks.h"
+#include "model/sum_settings.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -62,6 +63,8 @@ DiffParameters parse_parameters(const Json& document) {
       {"old_policy", "policy", "distinct_spellings", "value", "check_balance", "independent_rows", "excluded_columns"});
   DiffParameters parameters{parse_policy(field.get_member("old_policy").get_json().dump()),
                             parse_policy(field.get_member("policy").get_json().dump()), parse_spelling_variants(field)};
+  for (const Policy* policy : {&parameters.old_policy, &parameters.new_policy})
+    refuse_sums(policy->settings, "compare the policies");
   if (const auto member = field.find_member("value")) parameters.has_value = member->get_boolean();
   parameters.checks_balance = parse_balance_options(field).checks_balance;
   parameters.digests = {{"old_policy", compute_sha256(encode_policy(parameters.old_policy))},

@@ -11,6 +11,7 @@
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/settings_fields.h"
+#include "model/sum_settings.h"
 
 namespace exactsplit {
 namespace {
@@ -35,9 +36,10 @@ EvaluateParameters parse_parameters(const nlohmann::json& parameters) {
       {"policy", "curves", "check_balance", "independent_rows", "excluded_columns", "distinct_spellings", "groups"});
   const std::optional<JsonField> groups = field.find_member("groups");
   const std::optional<JsonField> curves = field.find_member("curves");
-  return {parse_policy(field.get_member("policy").get_json().dump()), curves && curves->get_boolean(),
-          parse_balance_options(field).checks_balance, parse_spelling_variants(field),
-          groups ? parse_distinct_strings(*groups, 0) : std::vector<std::string>()};
+  Policy policy = parse_policy(field.get_member("policy").get_json().dump());
+  refuse_sums(policy.settings, "evaluate");
+  return {std::move(policy), curves && curves->get_boolean(), parse_balance_options(field).checks_balance,
+          parse_spelling_variants(field), groups ? parse_distinct_strings(*groups, 0) : std::vector<std::string>()};
 }
 
 // All scopes share the edges of a score, and one leaf may cover few of them. So use as many as a task counts cheaply.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/canonical_json.h"
+#include "model/sums.h"
 
 namespace exactsplit {
 namespace {
@@ -35,7 +36,10 @@ uint64_t estimate_record_memory(const Settings& settings, const RecordSet& recor
   const double count_text_bytes =
       3 + std::log10(1 + static_cast<double>(records.count_sum) / record_count / class_count);
   const auto name_bytes = static_cast<double>(records.name_size + compute_max_json_size(settings.treatment.values));
-  const double text_bytes = kFixedTextBytes + name_bytes + class_count * count_text_bytes;
+  // A treatment's five sums have about 25 characters each, and three copies as objects.
+  const double sum_count = settings.sums ? kSumMembers.size() * settings.get_treatment_count() : 0;
+  const double text_bytes =
+      kFixedTextBytes + name_bytes + class_count * count_text_bytes + sum_count * (25 + sizeof(Int128));
   return std::llround(record_count *
                       (kFixedObjectBytes + kObjectBytesPerCount * class_count + kTextCopyCount * text_bytes));
 }

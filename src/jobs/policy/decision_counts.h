@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "jobs/policy/policy_router.h"
@@ -26,5 +29,16 @@ struct DecisionCounts {
 
 // Returns the counts that the policy records.
 DecisionCounts get_training_counts(const Policy& policy, const PolicyRouter& router);
+
+// Counts the training rows of a node or selection with `totals`. With a weight column, they are the share of the
+// policy's row_count that the weights give it, so that they can be compared with rows that are not sampled.
+class TrainingRowCounter {
+ public:
+  explicit TrainingRowCounter(const Policy& policy);
+  [[nodiscard]] ClassCounts count_training_rows(TotalsView totals, const std::optional<std::string>& stratum) const;
+
+ private:
+  std::map<std::optional<std::string>, Rational> rows_per_weight_;  // By stratum. Empty without a weight column.
+};
 
 }  // namespace exactsplit

@@ -2,36 +2,46 @@
 
 #include <algorithm>
 #include <ranges>
+#include <type_traits>
 
 #include "jobs/train/column_step.h"
 #include "jobs/train/policy_nodes.h"
 #include "model/job.h"
 #include "scoring/cutoff/cutoff_search.h"
 #include "scoring/randomization/balance.h"
+#include "scoring/sums/sum_cutoff_search.h"
 
 namespace exactsplit {
 namespace {
 
-TreePointer pool_roots(const Tree& tree, StratumSpan strata, uint32_t class_count) {
-  ClassCounts counts(class_count);
+TreePointer pool_roots(const Tree& tree, StratumSpan strata, const Settings& settings) {
+  ClassCounts counts(settings.get_class_count());
+  SumVector sums(settings.sums ? settings.get_treatment_count() : 0);
   for (const uint32_t index : tree.list_roots()) {
-    counts = add_counts(strata[index].expand_counts(*tree[index].counts, class_count), counts);
+    counts = add_counts(strata[index].expand_counts(*tree[index].counts, counts.size()), counts);
+    sums = add_sums(strata[index].expand_sums(tree[index].get_totals().sums, sums.size()), sums);
   }
-  return std::make_shared<const Tree>(std::vector<ClassCounts>{counts});
+  return std::make_shared<const Tree>(std::vector<ClassCounts>{counts}, std::vector<SumVector>{sums});
 }
 
 // The result's counts and treatment refer to the treatments of `stratum`.
-CutoffResult search_in_stratum(const Stratum& stratum, CutoffSettings cutoff, CountSpan counts,
-                               HistogramView<const uint64_t> histogram) {
+template <typename Histogram>
+CutoffResult search_in_stratum(const Stratum& stratum, CutoffSettings cutoff, TotalsView totals,
+                               const Histogram& histogram) {
   if (cutoff.treatment) {
     const auto match = std::ranges::find(stratum.treatments, *cutoff.treatment);
     if (match == stratum.treatments.end()) {
       return {.status = cutoff.min_selected_fraction == 0 ? CutoffStatus::kEmpty : CutoffStatus::kInfeasible,
-              .counts = ClassCounts(counts.size())};
+              .counts = ClassCounts(totals.counts.size()),
+              .sums = SumVector(totals.sums.size())};
     }
     cutoff.treatment = match - stratum.treatments.begin();
   }
-  return search_cutoff(*stratum.settings, cutoff, counts, histogram);
+  if constexpr (std::is_same_v<Histogram, SumHistogram>) {
+    return search_sum_cutoff(*stratum.settings, cutoff, totals, histogram);
+  } else {
+    return search_cutoff(*stratum.settings, cutoff, totals.counts, histogram);
+  }
 }
 
 }  // namespace
@@ -42,7 +52,7 @@ CutoffBuilder::CutoffBuilder(const BinSource& source, const Manifest& manifest, 
       manifest_(manifest),
       strata_(strata),
       tree_(std::move(tree)),
-      pooled_tree_(pool_roots(*tree_, strata, settings_.get_class_count())),
+      pooled_tree_(pool_roots(*tree_, strata, settings_)),
       pooled_stratum_(create_strata(settings_, {{std::nullopt, *(*pooled_tree_)[0].counts}}).front()),
       policy_order_(list_nodes_in_policy_order(*tree_)),
       policy_indices_(tree_->size()) {
@@ -67,18 +77,20 @@ std::unique_ptr<Step> CutoffBuilder::create_step(SearchScope scope, double progr
       input.columns.push_back(score);
   }
   input.evaluate_histogram = [this, scope, tree](const ManifestColumn& score, uint32_t node_index,
-                                                 HistogramView<uint64_t> histogram, SumHistogramView /*sums*/,
+                                                 HistogramView<uint64_t> histogram, SumHistogramView sums,
                                                  ResultEntries& entries) {
     const TreeNode& node = (*tree)[node_index];
     const Stratum& stratum = get_stratum(scope, node);
-    stratum.visit_compacted_histogram(histogram, [&](HistogramView<const uint64_t> compacted) {
+    const auto search_cutoffs = [&](const auto& compacted) {
       for (uint64_t index = 0; index < settings_.cutoffs.size(); ++index) {
         const CutoffSettings& cutoff = settings_.cutoffs[index];
         if (get_search_scope(cutoff) != scope || cutoff.score != score.name) continue;
         entries[index << 32 | policy_indices_[node_index]] =
-            encode_cutoff_result(search_in_stratum(stratum, cutoff, *node.counts, compacted));
+            encode_cutoff_result(search_in_stratum(stratum, cutoff, node.get_totals(), compacted));
       }
-    });
+    };
+    if (settings_.sums) return search_cutoffs(SumHistogram({histogram, {}, sums}, stratum.treatments));
+    stratum.visit_compacted_histogram(histogram, search_cutoffs);
   };
   return create_column_step(std::move(input), "cutoffs", progress);
 }
@@ -102,7 +114,8 @@ void CutoffBuilder::apply_decision(const ResultEntries& decision) {
                      .treatment = result.treatment,
                      .counts = stratum.expand_counts(result.counts, settings_.get_class_count()),
                      .value = result.value,
-                     .stratum = stratum.text};
+                     .stratum = stratum.text,
+                     .sums = stratum.expand_sums(result.sums, settings_.get_treatment_count())};
   }
 }
 

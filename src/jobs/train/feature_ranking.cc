@@ -7,6 +7,7 @@
 #include "jobs/train/pass_step.h"
 #include "scoring/search/split_searcher.h"
 #include "scoring/split/criteria.h"
+#include "scoring/sums/sum_split_searcher.h"
 
 namespace exactsplit {
 namespace {
@@ -26,7 +27,8 @@ Settings create_search_settings(const Settings& settings, Criterion criterion) {
                   .treatment = settings.treatment,
                   .payoffs = settings.payoffs,
                   .min_treatment_rows = std::min(settings.min_treatment_rows, Settings().min_treatment_rows),
-                  .tree = settings.tree};
+                  .tree = settings.tree,
+                  .sums = settings.sums};
   result.tree->criterion = criterion;
   return result;
 }
@@ -34,6 +36,16 @@ Settings create_search_settings(const Settings& settings, Criterion criterion) {
 // `payoff` ignores most of the evidence that a feature changes the effects, so `interaction` ranks in its place.
 Criterion get_ranking_criterion(Criterion criterion) {
   return uses_payoff(criterion) ? Criterion::kInteraction : criterion;
+}
+
+Settings create_balanced_settings(const Settings& settings, CountSpan node_counts) {
+  Settings result = create_search_settings(settings, get_ranking_criterion(settings.tree->criterion));
+  result.tree->min_leaf_rows = 1 + count_rows(node_counts) * kMinChildPercentage / 100;
+  return result;
+}
+
+std::optional<Split> take_first_winner(std::vector<Split> winners) {
+  return winners.empty() ? std::nullopt : std::optional(std::move(winners.front()));
 }
 
 // Returns the least of a node's `gains` whose feature may win in the node or in the `level_count` - 1 levels below it.
@@ -54,19 +66,25 @@ float compute_min_gain(std::vector<float> gains, uint32_t level_count) {
 }  // namespace
 
 template <typename Count>
-std::optional<Split> find_balanced_split(const Settings& settings, CountSpan node_counts, ColumnKind kind,
+std::optional<Split> find_balanced_split(const Settings& settings, TotalsView node, ColumnKind kind,
                                          HistogramView<const Count> histogram) {
-  Settings balanced_settings = create_search_settings(settings, get_ranking_criterion(settings.tree->criterion));
-  balanced_settings.tree->min_leaf_rows = 1 + count_rows(node_counts) * kMinChildPercentage / 100;
-  SplitSearcher searcher(balanced_settings, node_counts, 0);
+  const Settings balanced_settings = create_balanced_settings(settings, node.counts);
+  SplitSearcher searcher(balanced_settings, node.counts, 0);
   searcher.add_feature(0, kind, histogram);
-  std::vector<Split> winners = searcher.list_winners();
-  return winners.empty() ? std::nullopt : std::optional(std::move(winners.front()));
+  return take_first_winner(searcher.list_winners());
 }
 
-template std::optional<Split> find_balanced_split(const Settings&, CountSpan, ColumnKind,
+std::optional<Split> find_balanced_split(const Settings& settings, TotalsView node, ColumnKind kind,
+                                         const SumHistogram& histogram) {
+  const Settings balanced_settings = create_balanced_settings(settings, node.counts);
+  SumSplitSearcher searcher(balanced_settings, node, 0);
+  searcher.add_feature(0, kind, histogram);
+  return take_first_winner(searcher.list_winners());
+}
+
+template std::optional<Split> find_balanced_split(const Settings&, TotalsView, ColumnKind,
                                                   HistogramView<const uint32_t>);
-template std::optional<Split> find_balanced_split(const Settings&, CountSpan, ColumnKind,
+template std::optional<Split> find_balanced_split(const Settings&, TotalsView, ColumnKind,
                                                   HistogramView<const uint64_t>);
 
 float get_ranking_gain(const std::optional<Split>& split) {
@@ -78,11 +96,11 @@ float get_ranking_gain(const std::optional<Split>& split) {
   return static_cast<float>(split->gain_bounds.upper / static_cast<double>(divisor));
 }
 
-double compute_significance(const Settings& settings, const ClassCounts& left_counts, CountSpan right_counts) {
+double compute_significance(const Settings& settings, TotalsView left, TotalsView right) {
   const Criterion criterion = settings.tree->criterion == Criterion::kGini ? Criterion::kGini : Criterion::kInteraction;
-  Rational statistic = compute_gain(create_search_settings(settings, criterion), criterion, left_counts, right_counts);
+  Rational statistic = compute_gain(create_search_settings(settings, criterion), criterion, left, right);
   if (criterion == Criterion::kGini) {
-    const ClassCounts counts = add_counts(left_counts, right_counts);
+    const ClassCounts counts = add_totals(left, right).counts;
     const Rational rate = divide_counts(count_positives(counts), count_rows(counts));
     statistic *= count_rows(counts) / (2 * rate * (1 - rate));
   }
@@ -113,8 +131,8 @@ bool has_majority(const Tree& tree, std::span<const uint32_t> nodes, const std::
 bool is_split_significant(StratumSpan strata, const Tree& tree, uint32_t node_index, double min_significance) {
   const TreeNode& node = tree[node_index];
   return node.split->is_fixed ||
-         compute_significance(*strata[node.stratum_index].settings, *tree[node.left_index].counts,
-                              *tree[node.left_index + 1].counts) > min_significance;
+         compute_significance(*strata[node.stratum_index].settings, tree[node.left_index].get_totals(),
+                              tree[node.left_index + 1].get_totals()) > min_significance;
 }
 
 void FeatureRanking::set_gain(uint32_t node_index, uint32_t feature_index, float gain) {

@@ -12,6 +12,7 @@
 #include "protocol/core/step_layout.h"
 #include "scoring/split/split.h"
 #include "scoring/stratum.h"
+#include "scoring/sums/sum_histogram.h"
 #include "shard/tree.h"
 
 // Hints about the features that will win. They change only a job's time. Every member must derive the same hints, so
@@ -21,14 +22,16 @@ namespace exactsplit {
 // Returns the best of the splits that leave each child 15% of the rows. More uneven splits mostly measure noise. Count
 // is uint32_t or uint64_t.
 template <typename Count>
-std::optional<Split> find_balanced_split(const Settings& settings, CountSpan node_counts, ColumnKind kind,
+std::optional<Split> find_balanced_split(const Settings& settings, TotalsView node, ColumnKind kind,
                                          HistogramView<const Count> histogram);
+std::optional<Split> find_balanced_split(const Settings& settings, TotalsView node, ColumnKind kind,
+                                         const SumHistogram& histogram);
 
 // Returns a gain that is proportional to the node's rows, so that the gains of several nodes can be summed.
 float get_ranking_gain(const std::optional<Split>& split);
 
 // Returns a split's chi-squared statistic, divided by the greatest that noise explains.
-double compute_significance(const Settings& settings, const ClassCounts& left_counts, CountSpan right_counts);
+double compute_significance(const Settings& settings, TotalsView left, TotalsView right);
 
 // Returns whether those `nodes` that satisfy `predicate` hold at least half of the rows of all `nodes`.
 bool has_majority(const Tree& tree, std::span<const uint32_t> nodes, const std::function<bool(uint32_t)>& predicate);

@@ -16,6 +16,7 @@ namespace {
 
 // Every release's `verify` cites an inventory of the bundle's reader version.
 uint32_t choose_version(const JobContext& context) {
+  if (context.job->settings.sums) return 2;
   const bool cites_earlier_inventory = context.job->input.inventory && !reader_rules::kSecondFingerprint.applies_to(
                                                                            context.dataset->get_reader_version());
   return context.job->fingerprint_version.value_or(cites_earlier_inventory ? 1 : 2);
@@ -73,13 +74,16 @@ class ColumnSumStep final : public Step {
 }  // namespace
 
 FingerprintBuilder::FingerprintBuilder(const BinSource& source, const Manifest& manifest,
-                                       std::span<const ClassCounts> stratum_counts)
+                                       std::span<const ClassCounts> stratum_counts,
+                                       std::span<const SumVector> stratum_sums)
     : source_(source), manifest_(manifest), version_(choose_version(source.get_context())) {
   if (version_ == 1) return;
   for (uint32_t stratum_index = 0; stratum_index < stratum_counts.size(); ++stratum_index) {
     for (uint32_t class_index = 0; class_index < stratum_counts[stratum_index].size(); ++class_index)
       fingerprint_ += hash_class_count(class_index, stratum_index, stratum_counts[stratum_index][class_index]);
   }
+  for (uint32_t stratum_index = 0; stratum_index < stratum_sums.size(); ++stratum_index)
+    fingerprint_ += hash_stratum_sums(stratum_index, stratum_sums[stratum_index]);
   const Job& job = *source.get_context().job;
   if (job.columns.empty()) {
     state_ = State::kComplete;

@@ -17,8 +17,10 @@ namespace exactsplit {
 // Version 1, and a job without a pass, take a step of their own. Not thread-safe.
 class FingerprintBuilder {
  public:
-  // `source` and `manifest` must outlive the builder. `stratum_counts` has the class counts of each stratum.
-  FingerprintBuilder(const BinSource& source, const Manifest& manifest, std::span<const ClassCounts> stratum_counts);
+  // `source` and `manifest` must outlive the builder. `stratum_counts` has the class counts of each stratum, and
+  // `stratum_sums` their sums, if the job has any.
+  FingerprintBuilder(const BinSource& source, const Manifest& manifest, std::span<const ClassCounts> stratum_counts,
+                     std::span<const SumVector> stratum_sums = {});
 
   // Returns what the next pass must sum its features with, or null.
   [[nodiscard]] const ColumnSums* get_column_sums() const { return column_sums_ ? &*column_sums_ : nullptr; }

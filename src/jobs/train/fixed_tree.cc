@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "common/canonical_json.h"
+#include "jobs/train/leaf_sums.h"
 #include "model/job.h"
 #include "model/split_rules.h"
 #include "scoring/split/criteria.h"
@@ -54,13 +55,17 @@ std::vector<uint64_t> FixedTree::count_leaves(ShardRouter& router, RowRange shar
   std::array<uint8_t, kChunkRowCount> classes;
   std::array<uint32_t, kChunkRowCount> node_indices;
   const size_t word_count = count_plane_words(source_.count_rows(shard));
+  std::vector<uint32_t> row_nodes;  // Only for sums.
   for (size_t word = 0; word < word_count; word += kChunkWordCount) {
     rows.classes.read_classes({word, word + kChunkWordCount}, classes.data());
     decoder.read_nodes(rows.paths, {word, word + kChunkWordCount}, node_indices.data());
+    if (settings_.sums) row_nodes.insert(row_nodes.end(), node_indices.begin(), node_indices.end());
     for (size_t row = 0; row < kChunkRowCount; ++row) {
       if (classes[row] < class_count) ++counts[node_indices[row] * class_count + classes[row]];
     }
   }
+  if (settings_.sums)
+    append_node_sums(source_, shard, tree_->size(), [&](size_t row) { return row_nodes[row]; }, counts);
   return counts;
 }
 
@@ -74,12 +79,18 @@ std::unique_ptr<Step> FixedTree::create_step(double progress) const {
 void FixedTree::apply_decision(const ResultEntries& decision) {
   const Counters sums = CounterStep::read_decision(decision);
   std::vector<ClassCounts> counts(tree_->size());
+  std::vector<SumVector> node_sums = read_node_sums(
+      std::span(sums).subspan(size_t{tree_->size()} * settings_.get_class_count()), settings_.get_treatment_count());
+  node_sums.resize(tree_->size());
   for (const uint32_t index : std::views::iota(0U, tree_->size()) | std::views::reverse) {
     const TreeNode& node = (*tree_)[index];
     counts[index] = node.split ? add_counts(counts[node.left_index], counts[node.left_index + 1])
                                : strata_[node.stratum_index].compact_counts(
                                      CountSpan(sums).subspan(size_t{index} * settings_.get_class_count()));
-    if (node.id == kRootNodeId && counts[index] != *node.counts) {
+    node_sums[index] = node.split ? add_sums(node_sums[node.left_index], node_sums[node.left_index + 1])
+                                  : strata_[node.stratum_index].compact_sums(node_sums[index]);
+    if (node.id == kRootNodeId &&
+        (counts[index] != *node.counts || !std::ranges::equal(node_sums[index], node.get_totals().sums))) {
       throw_internal("cannot count the fixed splits: the leaves of root_index={} have {} rows, expected {}", index,
                      count_rows(counts[index]), node.row_count);
     }
@@ -88,6 +99,8 @@ void FixedTree::apply_decision(const ResultEntries& decision) {
     const uint32_t left_index = (*tree_)[split.node_index].left_index;
     split.left_counts = std::move(counts[left_index]);
     split.right_counts = std::move(counts[left_index + 1]);
+    split.left_sums = std::move(node_sums[left_index]);
+    split.right_sums = std::move(node_sums[left_index + 1]);
   }
   tree_ = roots_->extend_tree(splits_);
   for (const LeafSplit& split : splits_) check_split((*tree_)[split.node_index]);
@@ -126,8 +139,10 @@ std::optional<LeafSplit> FixedTree::find_split(const TreeNode& node, uint32_t no
   if (entry == node_indices_.end()) return std::nullopt;
   const TreeNode& fixed_node = (*tree_)[entry->second];
   if (!fixed_node.split) return std::nullopt;
-  return LeafSplit{node_index, *fixed_node.split, *(*tree_)[fixed_node.left_index].counts,
-                   *(*tree_)[fixed_node.left_index + 1].counts};
+  // The children of splits_[i] follow the roots in pairs.
+  LeafSplit split = splits_[(fixed_node.left_index - roots_->size()) / 2];
+  split.node_index = node_index;
+  return split;
 }
 
 }  // namespace exactsplit

@@ -34,7 +34,7 @@ class FixedTree {
   [[nodiscard]] std::optional<LeafSplit> find_split(const TreeNode& node, uint32_t node_index) const;
 
  private:
-  // Returns the class counts of each node of tree_, which are 0 except in leaves.
+  // Returns the class counts of each node of tree_, which are 0 except in leaves, and then any sums.
   [[nodiscard]] std::vector<uint64_t> count_leaves(ShardRouter& router, RowRange shard) const;
   void check_split(const TreeNode& node) const;
 

@@ -9,6 +9,7 @@
 #include "model/job.h"
 #include "scoring/randomization/balance.h"
 #include "scoring/randomization/confounding.h"
+#include "scoring/sums/propensity_check.h"
 
 namespace exactsplit {
 namespace {
@@ -28,10 +29,16 @@ std::unique_ptr<Step> RandomizationCheck::create_confounding_step(const TreePoin
                                                                   std::vector<const ManifestColumn*> columns,
                                                                   double progress) const {
   if (columns.empty() || !needs_confounding_check(source_.get_context().job->settings)) return nullptr;
-  const auto check_column = [columns](const ManifestColumn& column, uint32_t root_index,
-                                      HistogramView<const uint64_t> histogram, SumHistogramView /*sums*/,
-                                      ResultEntries& entries) {
-    if (auto entry = create_confounding_entry(column.name, group_bins(column.kind, histogram))) {
+  const auto check_column = [columns, tree, strata = strata_](const ManifestColumn& column, uint32_t root_index,
+                                                              HistogramView<uint64_t> histogram, SumHistogramView sums,
+                                                              ResultEntries& entries) {
+    const Stratum& stratum = strata[root_index];
+    std::optional<Bytes> entry =
+        stratum.settings->sums
+            ? create_propensity_entry(*stratum.settings, (*tree)[root_index].get_totals(), column.name, column.kind,
+                                      SumHistogram({histogram, {}, sums}, stratum.treatments))
+            : create_confounding_entry(column.name, group_bins(column.kind, histogram));
+    if (entry) {
       const uint64_t column_index = std::ranges::find(columns, &column) - columns.begin();
       entries[column_index << 32 | root_index] = *std::move(entry);
     }
@@ -60,7 +67,9 @@ void RandomizationCheck::apply_pass_decision(const ResultEntries& decision) {
 void RandomizationCheck::check_tree(const Tree& tree, uint32_t complete_depth) {
   if (!confounding_entries_.empty()) {
     const auto& [root_index, entry] = *confounding_entries_.begin();
-    throw_confounding_error(entry, kBalanceCheckOption, strata_[root_index].text);
+    const Stratum& stratum = strata_[root_index];
+    if (stratum.settings->sums) throw_propensity_error(*stratum.settings, entry, stratum.text);
+    throw_confounding_error(entry, kBalanceCheckOption, stratum.text);
   }
   if (needs_confounding_check(source_.get_context().job->settings)) {
     source_.get_context().cache->find_or_create_object<bool>(

@@ -20,15 +20,23 @@ ManifestColumn coarsen_column(const ManifestColumn& column) {
 }
 
 // Returns the entry of one feature in one node: its ranking gain and its significance.
+Bytes encode_rank(const Settings& settings, const std::optional<Split>& split) {
+  ByteWriter writer;
+  writer.write_fixed(get_ranking_gain(split));
+  writer.write_fixed<float>(split ? compute_significance(settings, split->get_left(), split->get_right()) : 0);
+  return writer.take_bytes();
+}
+
+Bytes rank_histogram(const Settings& settings, ColumnKind kind, const SumHistogram& histogram) {
+  return encode_rank(settings,
+                     find_balanced_split(settings, histogram.sum_bins(0, histogram.get_bin_count()), kind, histogram));
+}
+
 Bytes rank_histogram(const Settings& settings, ColumnKind kind, HistogramView<const uint64_t> histogram) {
   ClassCounts counts(histogram.shape.class_count);
   for (uint32_t index = 0; index < counts.size(); ++index)
     counts[index] = count_rows(histogram.get_class_counts(index));
-  const std::optional<Split> split = find_balanced_split(settings, counts, kind, histogram);
-  ByteWriter writer;
-  writer.write_fixed(get_ranking_gain(split));
-  writer.write_fixed<float>(split ? compute_significance(settings, split->left_counts, split->right_counts) : 0);
-  return writer.take_bytes();
+  return encode_rank(settings, find_balanced_split(settings, counts, kind, histogram));
 }
 
 }  // namespace
@@ -80,9 +88,14 @@ SampleRanking::SampleRanking(const SearchInput& search, TreePointer tree, std::v
 
 std::unique_ptr<Step> SampleRanking::create_step(double progress) const {
   const auto rank_column = [this](const ManifestColumn& column, uint32_t node_index, HistogramView<uint64_t> histogram,
-                                  SumHistogramView /*sums*/, ResultEntries& entries) {
+                                  SumHistogramView sums, ResultEntries& entries) {
     const uint64_t feature_index = std::ranges::find(features_, &column) - features_.begin();
     const Stratum& stratum = strata_[(*tree_)[node_index].stratum_index];
+    if (stratum.settings->sums) {
+      entries[feature_index << 32 | node_index] =
+          rank_histogram(*stratum.settings, column.kind, SumHistogram({histogram, {}, sums}, stratum.treatments));
+      return;
+    }
     stratum.visit_compacted_histogram(histogram, [&](HistogramView<const uint64_t> compacted) {
       entries[feature_index << 32 | node_index] = rank_histogram(*stratum.settings, column.kind, compacted);
     });

@@ -40,7 +40,7 @@ TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
   const uint64_t column_count = columns.size();
   const ClusterShape& cluster = input.cluster;
   const uint64_t worker_row_count = input.input_row_count / cluster.worker_count;
-  if (worker_row_count * kShardStateBytesPerRow > cluster.cache_bytes) {
+  if (worker_row_count * input.state_bytes_per_row > cluster.cache_bytes) {
     // Each tile recomputes the shard state that does not fit in the cache, so tiles are few and large. Their
     // mergers fold the inputs one by one, so many workers need several groups, whose mergers work at the same time.
     const uint64_t group_count = std::clamp<uint64_t>(cluster.worker_count / 4, 1, 8);
@@ -158,9 +158,9 @@ TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass
           .input_row_count = source.count_rows({0, context.dataset->get_row_count()}),
           .statistic = create_statistic(context.job->settings),
           .keeps_column_order = context.dataset->is_remote() || reads_files,
-          .find_column_group = [dataset = context.dataset](const ManifestColumn& column) {
-            return dataset->get_column_group(column.name);
-          }};
+          .find_column_group = [dataset = context.dataset](
+                                   const ManifestColumn& column) { return dataset->get_column_group(column.name); },
+          .state_bytes_per_row = kShardStateBytesPerRow + (context.job->settings.sums ? kSumStateBytesPerRow : 0)};
 }
 
 uint32_t find_max_bin_count(ColumnSpan columns) {

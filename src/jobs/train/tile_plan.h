@@ -14,6 +14,8 @@ namespace exactsplit {
 
 // Row classes, nodes, segments and anchors.
 inline constexpr uint64_t kShardStateBytesPerRow = 24;
+// RowAmounts and SummedRows, if every row has an amount and a weight.
+inline constexpr uint64_t kSumStateBytesPerRow = 36;
 
 // Nodes that must be in the same tile, such as two siblings.
 struct NodeSetSize {
@@ -34,6 +36,7 @@ struct TilePlanInput {
   bool keeps_column_order = false;  // Lets the reads of adjacent columns merge within little memory.
   bool has_fixed_owners = true;     // The owner of a column may retain its histograms for the next step.
   std::function<uint32_t(const ManifestColumn&)> find_column_group;  // If empty, members count their own rows.
+  uint64_t state_bytes_per_row = kShardStateBytesPerRow;
 };
 
 TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass);

@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <map>
+#include <variant>
 
 #include "counting/statistic.h"
 #include "jobs/train/feature_ranking.h"
 #include "jobs/train/pass_step.h"
 #include "scoring/search/split_searcher.h"
+#include "scoring/sums/sum_split_searcher.h"
 
 namespace exactsplit {
 
@@ -25,9 +27,9 @@ class TileSearch {
   ResultEntries build_entries(uint32_t tile_index);
 
  private:
-  // `histogram` has the classes of the node's stratum.
-  template <typename Count>
-  void score_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<const Count> histogram,
+  // `histogram` has the treatments of the node's stratum. It is a HistogramView of counts, or a SumHistogram.
+  template <typename Histogram>
+  void score_histogram(uint32_t feature_index, uint32_t node_index, const Histogram& histogram,
                        std::span<const uint16_t> original_bins);
   // Moves the winners of searchers_ to entries_.
   void finish_searches();
@@ -35,7 +37,7 @@ class TileSearch {
   const PassInput& input_;
   const PassOptions& options_;
   std::span<NodeThresholds> thresholds_;
-  std::map<uint32_t, SplitSearcher> searchers_;  // By node index.
+  std::map<uint32_t, std::variant<SplitSearcher, SumSplitSearcher>> searchers_;  // By node index.
   TileGains gains_;
   ResultEntries entries_;
 };

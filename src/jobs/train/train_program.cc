@@ -7,6 +7,7 @@
 #include "jobs/policy/policy_index.h"
 #include "jobs/train/cutoff_builder.h"
 #include "jobs/train/fingerprint_builder.h"
+#include "jobs/train/leaf_sums.h"
 #include "jobs/train/policy_nodes.h"
 #include "jobs/train/tree_builder.h"
 #include "model/job.h"
@@ -48,6 +49,11 @@ class TrainProgram final : public StagedProgram {
         source_(context_) {
     add_repeated_stage([this] { return freezing_.create_step(); },
                        [this](const ResultEntries& decision) { freezing_.apply_decision(decision); });
+    add_stage([this] { return create_sum_step(); },
+              [this](const ResultEntries& decision) {
+                stratum_sums_ =
+                    read_node_sums(CounterStep::read_decision(decision), context_.job->settings.get_treatment_count());
+              });
     add_stage([this] { return create_fixed_tree_step(); },
               [this](const ResultEntries& decision) { fixed_tree_->apply_decision(decision); });
     add_repeated_stage([this] { return create_tree_step(); },
@@ -88,21 +94,33 @@ class TrainProgram final : public StagedProgram {
   }
 
  private:
-  // Returns the tree of their roots.
-  TreePointer initialize_strata() {
+  std::unique_ptr<Step> create_sum_step() {
     strata_ = create_strata(context_.job->settings, freezing_.get_stratum_counts());
     std::vector<std::string> texts;
-    std::vector<ClassCounts> root_counts;
     for (const Stratum& stratum : strata_) {
       if (stratum.text) texts.push_back(*stratum.text);
-      root_counts.push_back(stratum.compact_counts(freezing_.get_stratum_counts().at(stratum.text)));
     }
     source_.set_stratum_texts(std::move(texts));
-    return std::make_shared<const Tree>(std::move(root_counts));
+    stratum_sums_.resize(strata_.size());
+    if (!context_.job->settings.sums) return nullptr;
+    return create_root_sum_step(source_, freezing_.get_totals().row_count, get_manifest_progress(context_));
+  }
+
+  // Completes the strata, and returns the tree of their roots.
+  TreePointer create_roots() {
+    std::vector<ClassCounts> root_counts;
+    std::vector<SumVector> root_sums;
+    for (Stratum& stratum : strata_) {
+      const TotalsView totals(freezing_.get_stratum_counts().at(stratum.text), stratum_sums_.at(root_counts.size()));
+      stratum.set_variance_prior(totals);
+      root_counts.push_back(stratum.compact_counts(totals.counts));
+      root_sums.push_back(stratum.compact_sums(totals.sums));
+    }
+    return std::make_shared<const Tree>(std::move(root_counts), std::move(root_sums));
   }
 
   std::unique_ptr<Step> create_fixed_tree_step() {
-    TreePointer roots = initialize_strata();
+    TreePointer roots = create_roots();
     reserve_tree_memory(context_, freezing_.get_manifest(),
                         roots->size() + 2 * context_.job->settings.fixed_nodes.size());
     fixed_tree_.emplace(source_, freezing_.get_manifest(), strata_, std::move(roots));
@@ -117,7 +135,7 @@ class TrainProgram final : public StagedProgram {
       std::vector<ClassCounts> stratum_counts;
       stratum_counts.reserve(strata_.size());
       for (const Stratum& stratum : strata_) stratum_counts.push_back(freezing_.get_stratum_counts().at(stratum.text));
-      fingerprint_.emplace(source_, manifest, stratum_counts);
+      fingerprint_.emplace(source_, manifest, stratum_counts, stratum_sums_);
     }
     reserve_tree_memory(context_, manifest, tree_->get_guess()->size());
     if (std::unique_ptr<Step> step = tree_->create_preparation_step()) return step;
@@ -136,6 +154,7 @@ class TrainProgram final : public StagedProgram {
   const JobContext& context_;
   BinSource source_;
   std::vector<Stratum> strata_;
+  std::vector<SumVector> stratum_sums_;  // Over the declared treatments.
   std::optional<FingerprintBuilder> fingerprint_;
   std::optional<FixedTree> fixed_tree_;
   std::optional<TreeBuilder> tree_;

@@ -8,6 +8,7 @@
 #include "input/dataset.h"
 #include "model/job.h"
 #include "scoring/class_counts.h"
+#include "shard/amount_reader.h"
 #include "shard/class_summary.h"
 #include "shard/row_classes.h"
 #include "step/summary_step.h"
@@ -81,6 +82,7 @@ std::unique_ptr<Step> create_validation_step(const JobContext& context, double p
 RowTotals read_validation_decision(const JobContext& context, const ResultEntries& decision) {
   ClassSummary summary(context.job->settings.get_class_count());
   summary.add_encoded_summary(SummaryStep::get_sum(decision));
+  if (summary.invalid_amounts.row_count > 0) throw_invalid_amounts(context, summary.invalid_amounts);
   if (summary.invalid_row_count > 0) throw_unknown_values(context, summary);
 
   const uint64_t row_count = count_rows(summary.class_counts);

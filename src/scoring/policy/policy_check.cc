@@ -1,6 +1,7 @@
 #include "scoring/policy/policy_check.h"
 
 #include <algorithm>
+#include <map>
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
@@ -8,6 +9,7 @@
 #include "scoring/cutoff/cutoff_objective.h"
 #include "scoring/split/criteria.h"
 #include "scoring/stratum.h"
+#include "scoring/sums/sum_cutoff_search.h"
 #include "scoring/treatment_assignment.h"
 
 namespace exactsplit {
@@ -43,29 +45,41 @@ void check_subtree(const Policy& policy, const Stratum& stratum, const PolicyNod
   if (!node.split) return;
   const PolicyNode& left = *policy.find_node(2 * node.id, node.stratum);
   const PolicyNode& right = *policy.find_node(2 * node.id + 1, node.stratum);
-  if (add_counts(left.counts, right.counts) != node.counts) {
+  if (add_counts(left.counts, right.counts) != node.counts || add_sums(left.sums, right.sums) != node.sums) {
     throw_edited(describe_node(node), "its counts are not the sum of its children's");
   }
-  const ClassCounts left_counts = stratum.compact_counts(left.counts);
-  const ClassCounts right_counts = stratum.compact_counts(right.counts);
-  if (!is_valid_child(settings, left_counts) || !is_valid_child(settings, right_counts)) {
+  const Totals left_totals = stratum.compact_totals(left.get_totals());
+  const Totals right_totals = stratum.compact_totals(right.get_totals());
+  if (!is_valid_child(settings, left_totals.counts) || !is_valid_child(settings, right_totals.counts)) {
     throw_edited(describe_node(node), "a child has fewer rows than min_leaf_rows or min_treatment_rows");
   }
   const Criterion criterion = node.split->criterion.value_or(settings.tree->criterion);
-  if (const double gain = round_to_double(compute_gain(settings, criterion, left_counts, right_counts));
+  if (const double gain = round_to_double(compute_gain(settings, criterion, left_totals, right_totals));
       gain != node.split->gain) {
     throw_edited(describe_node(node), fmt::format("its gain is {}, but its children's counts give {}",
                                                   format_number(node.split->gain), format_number(gain)));
   }
-  check_subtree(policy, stratum, left, assign_treatment(settings, left_counts, treatment));
-  check_subtree(policy, stratum, right, assign_treatment(settings, right_counts, treatment));
+  check_subtree(policy, stratum, left, assign_treatment(settings, left_totals, treatment));
+  check_subtree(policy, stratum, right, assign_treatment(settings, right_totals, treatment));
 }
 
 const CutoffSettings& get_cutoff_settings(const Policy& policy, const PolicyCutoff& cutoff) {
   return *std::ranges::find(policy.settings.cutoffs, cutoff.name, &CutoffSettings::name);
 }
 
-void check_cutoff(const Policy& policy, const PolicyCutoff& cutoff, CountSpan scope_counts) {
+// Returns the objective of a cutoff with sums, over the declared treatments.
+std::optional<ObjectiveValue> compute_stratum_objective(const Stratum& stratum, CutoffSettings settings,
+                                                        TotalsView selection) {
+  if (settings.treatment)
+    settings.treatment = std::ranges::find(stratum.treatments, *settings.treatment) - stratum.treatments.begin();
+  std::optional<ObjectiveValue> objective =
+      compute_sum_objective(*stratum.settings, settings, stratum.compact_totals(selection));
+  if (objective && objective->treatment) objective->treatment = stratum.treatments[*objective->treatment];
+  return objective;
+}
+
+void check_cutoff(const Policy& policy, const PolicyCutoff& cutoff, const Stratum& stratum, TotalsView scope) {
+  const CountSpan scope_counts = scope.counts;
   if (!std::ranges::equal(cutoff.counts, scope_counts, std::less_equal())) {
     throw_edited(describe_cutoff(cutoff), "its counts exceed the node's");
   }
@@ -74,12 +88,16 @@ void check_cutoff(const Policy& policy, const PolicyCutoff& cutoff, CountSpan sc
                                                       get_name(cutoff.status), count_rows(cutoff.counts)));
   }
   const CutoffSettings& settings = get_cutoff_settings(policy, cutoff);
-  const SelectionConstraints constraints(settings, count_rows(scope_counts));
-  if (constraints.accepts_selection(count_rows(cutoff.counts), count_positives(cutoff.counts)) ==
-      (cutoff.status == CutoffStatus::kInfeasible)) {
+  const bool is_accepted = policy.settings.sums
+                               ? accepts_sum_selection(*stratum.settings, settings, scope, cutoff.get_totals())
+                               : SelectionConstraints(settings, count_rows(scope_counts))
+                                     .accepts_selection(count_rows(cutoff.counts), count_positives(cutoff.counts));
+  if (is_accepted == (cutoff.status == CutoffStatus::kInfeasible)) {
     throw_edited(describe_cutoff(cutoff), "its status and counts contradict its constraints in settings.cutoffs");
   }
-  const auto objective = compute_objective(policy.settings, settings, scope_counts, cutoff.counts);
+  const auto objective = policy.settings.sums
+                             ? compute_stratum_objective(stratum, settings, cutoff.get_totals())
+                             : compute_objective(policy.settings, settings, scope_counts, cutoff.counts);
   if (!objective || round_to_double(objective->value) != cutoff.value || objective->treatment != cutoff.treatment) {
     throw_edited(describe_cutoff(cutoff), "its value or treatment is not the one that its counts give");
   }
@@ -104,23 +122,30 @@ std::string compute_counts_digest(Policy policy) {
 
 void check_policy_counts(const Policy& policy) {
   StratumCounts root_counts;
-  ClassCounts total_counts(policy.settings.get_class_count());
+  Totals totals{ClassCounts(policy.settings.get_class_count()), SumVector(policy.nodes.front().sums.size())};
   for (const PolicyNode* root : policy.list_roots()) {
     if (count_treatment_rows(root->counts, 0) == 0) throw_edited(describe_node(*root), "it has no rows of the control");
     root_counts[root->stratum] = root->counts;
-    total_counts = add_counts(std::move(total_counts), root->counts);
+    if (policy.settings.sums && count_rows(totals.counts) + count_rows(root->counts) >= kSummedRowLimit)
+      throw_edited(describe_node(*root), "it has more rows than a job can sum");
+    totals = add_totals(totals, root->get_totals());
   }
-  if (count_rows(total_counts) != policy.row_count) {
+  if (count_rows(totals.counts) != policy.row_count) {
     throw_edited("row_count",
-                 fmt::format("it is {}, but the counts give {}", policy.row_count, count_rows(total_counts)));
+                 fmt::format("it is {}, but the counts give {}", policy.row_count, count_rows(totals.counts)));
   }
-  for (const Stratum& stratum : create_strata(policy.settings, root_counts)) {
+  std::map<std::optional<std::string>, Stratum> strata = {
+      {std::nullopt, create_strata(policy.settings, {{std::nullopt, totals.counts}}).front()}};
+  for (Stratum& stratum : create_strata(policy.settings, root_counts)) {
     const PolicyNode& root = *policy.find_node(1, stratum.text);
-    check_subtree(policy, stratum, root, assign_root_treatment(*stratum.settings, stratum.compact_counts(root.counts)));
+    stratum.set_variance_prior(root.get_totals());
+    check_subtree(policy, stratum, root,
+                  assign_root_treatment(*stratum.settings, stratum.compact_totals(root.get_totals())));
+    strata[stratum.text] = stratum;
   }
   for (const PolicyCutoff& cutoff : policy.cutoffs) {
     const PolicyNode* node = policy.find_node(cutoff.node, cutoff.stratum);
-    check_cutoff(policy, cutoff, node != nullptr ? node->counts : total_counts);
+    check_cutoff(policy, cutoff, strata.at(cutoff.stratum), node != nullptr ? node->get_totals() : totals);
   }
 }
 

@@ -37,7 +37,8 @@ Rational compute_imbalance(CountSpan node_counts, CountSpan side_counts) {
 
 void check_balance(const Settings& settings, std::string_view column_name, uint32_t node_id, CountSpan node_counts,
                    CountSpan side_counts, const std::optional<std::string>& stratum) {
-  if (!settings.treatment.check_balance) return;
+  // Weighted rows need not be balanced.
+  if (!settings.treatment.check_balance || settings.has_weights()) return;
   const ClassCounts other_counts = subtract_counts(node_counts, side_counts);
   const Rational imbalance = compute_imbalance(node_counts, side_counts) + compute_imbalance(node_counts, other_counts);
   const uint64_t smaller_row_count = std::min(count_rows(side_counts), count_rows(other_counts));

@@ -16,13 +16,10 @@ constexpr size_t kQuantileGroupCount = 16;
 
 template <typename Count>
 std::vector<ClassCounts> sum_groups(ColumnKind kind, HistogramView<const Count> histogram) {
-  const size_t bin_count = histogram.shape.bin_count;
-  const size_t edge_count = bin_count - 2;
-  const bool is_grouped = kind == ColumnKind::kNumeric && edge_count >= kMinGroupedEdgeCount;
   std::vector<ClassCounts> groups;
   ClassCounts counts(histogram.shape.class_count);
-  for (size_t group = 0, begin = 0; begin < bin_count; ++group) {
-    const size_t end = std::min(bin_count, 1 + (is_grouped ? group * edge_count / kQuantileGroupCount : group));
+  size_t begin = 0;
+  for (const size_t end : list_group_ends(kind, histogram.shape.bin_count)) {
     for (uint32_t class_index = 0; class_index < counts.size(); ++class_index) {
       const Count* cells = histogram.get_class_counts(class_index).data();
       counts[class_index] = std::accumulate(cells + begin, cells + end, uint64_t{0});
@@ -97,6 +94,15 @@ ConfoundingEntry decode_entry(ByteView bytes) {
 
 }  // namespace
 
+std::vector<uint32_t> list_group_ends(ColumnKind kind, uint32_t bin_count) {
+  const size_t edge_count = bin_count - 2;
+  const bool is_grouped = kind == ColumnKind::kNumeric && edge_count >= kMinGroupedEdgeCount;
+  std::vector<uint32_t> ends;
+  for (size_t group = 0; ends.empty() || ends.back() < bin_count; ++group)
+    ends.push_back(std::min<size_t>(bin_count, 1 + (is_grouped ? group * edge_count / kQuantileGroupCount : group)));
+  return ends;
+}
+
 std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint32_t> histogram) {
   return sum_groups(kind, histogram);
 }
@@ -129,10 +135,15 @@ std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> 
 std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups,
                                               const RangeAdvice& advice) {
   const std::optional<Rational> excess = compute_confounding_excess(groups);
-  if (!excess) return std::nullopt;
+  return excess ? std::optional(encode_confounding_entry(column_name, *excess, advice)) : std::nullopt;
+}
+
+std::string_view get_confounding_column(ByteView entry) { return decode_entry(entry).column_name; }
+
+Bytes encode_confounding_entry(std::string_view column_name, const Rational& excess, const RangeAdvice& advice) {
   ByteWriter writer;
   writer.write_string(column_name);
-  writer.write_string(excess->get_str(16));
+  writer.write_string(excess.get_str(16));
   writer.write_varint(advice.has_times ? 1 : 0);
   writer.write_string(advice.range);
   return writer.take_bytes();

@@ -20,6 +20,9 @@ inline bool needs_confounding_check(const Settings& settings) {
   return settings.format >= 2 && settings.treatment.check_balance && settings.get_treatment_count() > 1;
 }
 
+// Returns the end of each group of a column's bins, which is the beginning of the next.
+std::vector<uint32_t> list_group_ends(ColumnKind kind, uint32_t bin_count);
+
 // Returns the counts of those groups of a column's bins that have rows.
 std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint32_t> histogram);
 std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_t> histogram);
@@ -31,6 +34,11 @@ std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> 
 // Returns a step result with the column's name, excess and `advice`, or nothing if the column passes the check.
 std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups,
                                               const RangeAdvice& advice = {});
+
+// Returns the entry of a column with a positive `excess`.
+Bytes encode_confounding_entry(std::string_view column_name, const Rational& excess, const RangeAdvice& advice = {});
+// The result refers to `entry`.
+std::string_view get_confounding_column(ByteView entry);
 
 // Keeps the entry with the greater excess, or on a tie the first name. Throws kInternal for malformed bytes.
 void merge_confounding_entry(ByteView entry, Bytes& merged);
