@@ -15,7 +15,17 @@ JobArgument = Mapping[str, Any] | PathArgument
 
 URI_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
 # In a job or a policy, the value of each of these keys is a column name or a list of them.
-COLUMN_KEYS = {"column", "feature", "features", "categorical", "score", "strata", "check_columns"}
+COLUMN_KEYS = {
+    "column",
+    "weight_column",
+    "propensity_column",
+    "feature",
+    "features",
+    "categorical",
+    "score",
+    "strata",
+    "check_columns",
+}
 
 
 def load_job(job: JobArgument) -> dict[str, Any]:

@@ -4,6 +4,7 @@ import hashlib
 import json
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from fractions import Fraction
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal
@@ -90,10 +91,19 @@ class Policy:
 
     @cached_property
     def leaves(self) -> pd.DataFrame:
-        """One row for each leaf and treatment. `uplift` is `positive_rate` minus that of the control in the leaf."""
+        """One row for each leaf and treatment. `uplift` is `positive_rate` minus that of the control in the leaf.
+
+        With amounts or weights, the weighted `mean_payoff` replaces `positive_rate`.
+        """
         treatments = self.document["settings"]["treatment"]["values"]
-        table = _create_leaf_table((node for node in self.document["nodes"] if node["split"] is None), treatments)
+        leaves = [node for node in self.document["nodes"] if node["split"] is None]
+        table = _create_leaf_table(leaves, treatments)
         rates = table["positive_rate"]
+        if "sums" in leaves[0]:
+            rates = pd.Series(
+                [value for leaf in leaves for value in _list_mean_payoffs(self.document["settings"], leaf)]
+            )
+            table = table.drop(columns="positive_rate").assign(mean_payoff=rates)
         control_rates = rates.to_numpy()[:: len(treatments)].repeat(len(treatments))
         return table.assign(uplift=rates - control_rates)
 
@@ -213,6 +223,20 @@ def load_policy(path: PathArgument) -> Policy:
 
 def _sum_counts(pairs: list[list[int]]) -> dict[str, Any]:
     return {"row_count": sum(map(sum, pairs)), "positive_count": sum(pair[1] for pair in pairs)}
+
+
+def _list_mean_payoffs(settings: dict[str, Any], node: dict[str, Any]) -> list[float]:
+    """Returns v for each treatment, or NaN if it has no rows."""
+    if "outcome" in settings:
+        costs = settings["treatment"].get("costs", {})
+        unit = Fraction(settings["outcome"]["resolution"])
+        lines = [(-Fraction(costs.get(name, 0)), unit) for name in settings["treatment"]["values"]]
+    else:
+        lines = [(Fraction(low), Fraction(high) - Fraction(low)) for low, high in settings["payoffs"]]
+    return [
+        float(offset + slope * Fraction(int(amount), int(weight))) if int(weight) else float("nan")
+        for (offset, slope), (weight, _, amount, *_) in zip(lines, node["sums"], strict=True)
+    ]
 
 
 def _flatten_node(node: dict[str, Any]) -> dict[str, Any]:

@@ -35,6 +35,16 @@ def sum_rows(columns: list[Column], row_count: int) -> list[int]:
     return list(sums)
 
 
+def hash_sums(groups: list[int], row_totals: np.ndarray, stratum_count: int, treatment_count: int) -> int:
+    total = 0
+    for group in (128 * stratum + 2 * index for stratum in range(stratum_count) for index in range(treatment_count)):
+        state = group
+        for value in row_totals[np.array(groups) // 2 == group // 2, 2:].sum(0):
+            state = mix64(mix64(state + value) + (value >> 64))
+        total += hash_state(state)
+    return total
+
+
 def select_anchor_columns(columns: list[Column]) -> list[Column]:
     ranked = sorted(columns, key=lambda column: (-len(column.edges), compute_key(column.name), column.name))
     combination_count = 1
@@ -46,9 +56,18 @@ def select_anchor_columns(columns: list[Column]) -> list[Column]:
 
 
 def compute_fingerprint(
-    version: int, columns: list[Column], classes: list[int], strata_name: str | None, strata: list[int]
+    version: int,
+    columns: list[Column],
+    classes: list[int],
+    strata_name: str | None,
+    strata: list[int],
+    row_totals: np.ndarray | None = None,
+    treatment_count: int = 1,
 ) -> str:
-    """`strata` has each row's stratum index, which is 0 if `strata_name` is None."""
+    """`strata` has each row's stratum index, which is 0 if `strata_name` is None.
+
+    `row_totals` are those of a job with sums.
+    """
     if version == 1:
         strata_key = 0 if strata_name is None else compute_key(strata_name)
         total = sum(
@@ -58,8 +77,14 @@ def compute_fingerprint(
     else:
         groups = [128 * stratum + row_class for row_class, stratum in zip(classes, strata, strict=True)]
         row_sums = sum_rows(select_anchor_columns(columns), len(classes))
+        if row_totals is not None:
+            row_sums = [
+                value + mix64(mix64(row[4] // row[2]) + row[2]) for value, row in zip(row_sums, row_totals, strict=True)
+            ]
         anchors = [1 + (mix64(value) // 2**48 + group) % 65535 for value, group in zip(row_sums, groups, strict=True)]
         total = sum(hash_state(mix64(group + 1) + count) for group, count in Counter(groups).items())
+        if row_totals is not None:
+            total += hash_sums(groups, row_totals, max(strata) + 1, treatment_count)
         for column in columns:
             cells = zip(anchors, column.bins.tolist(), strict=True)
             total += hash_state(compute_key(column.name) + sum(mix32(65536 * anchor + bin) for anchor, bin in cells))

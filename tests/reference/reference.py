@@ -8,6 +8,7 @@ from collections.abc import Callable
 from fractions import Fraction
 from pathlib import Path
 
+import amounts
 import dataset
 import numpy as np
 from canonical import compute_digest, encode_json, format_number
@@ -54,6 +55,27 @@ def normalize_fixed_entry(entry: Document, job: Document) -> Document:
     return entry | {key: format_value(entry[key]) for key, format_value in formatters.items() if key in entry}
 
 
+def add_sum_settings(job: Document, settings: Document) -> Document:
+    if "weight_column" in job:
+        settings["weight_column"] = job["weight_column"]
+    if "outcome" in job:
+        del settings["label"], settings["payoffs"]
+        settings["outcome"] = job["outcome"] | {"resolution": format_fraction(job["outcome"]["resolution"])}
+    if "outcome" in job and "treatment" in job:
+        costs = {format_class(name): format_fraction(cost) for name, cost in job["treatment"].get("costs", {}).items()}
+        settings["treatment"]["costs"] = dict.fromkeys(settings["treatment"]["values"], "0") | costs
+    return settings
+
+
+def build_payoffs(settings: Document) -> np.ndarray:
+    """Return each treatment's payoffs for the negative and the positive label, or for y = 0 and y = 1."""
+    if "outcome" not in settings:
+        return np.array([[Fraction(value) for value in pair] for pair in settings["payoffs"]])
+    treatment, resolution = settings["treatment"], Fraction(settings["outcome"]["resolution"])
+    costs = [Fraction(treatment.get("costs", {}).get(name, 0)) for name in treatment["values"]]
+    return np.array([[-cost, resolution - cost] for cost in costs])
+
+
 def normalize_settings(job: Document, format_version: int) -> Document:
     treatment = job.get("treatment", {"column": None, "values": ["all"]})
     treatment = {key: value for key, value in treatment.items() if value != []}
@@ -69,7 +91,7 @@ def normalize_settings(job: Document, format_version: int) -> Document:
     fixed_entries = [normalize_fixed_entry(entry, job) for entry in tree.get("fixed_splits", [])]
     tree["fixed_splits"] = sorted(fixed_entries, key=lambda entry: (entry.get("stratum", ""), entry["node"]))
     tree = {key: value for key, value in tree.items() if value or key not in ("fixed_splits", "runner_up_count")}
-    label = {"negative": 0, "positive": 1} | job["label"]
+    label = {"negative": 0, "positive": 1} | job.get("label", {})
     labels = ("negative", "positive")
     missing_values = {
         name: sorted({format_class(value) for value in values})
@@ -102,7 +124,10 @@ def describe_fingerprint(job: Document, search: Search, strata: list[Stratum]) -
         indices[stratum.rows] = index
     strata_name = search.settings["treatment"].get("strata")
     columns = list(search.columns.values())
-    fingerprint = compute_fingerprint(version, columns, search.classes.tolist(), strata_name, indices.tolist())
+    row_totals = search.row_totals if isinstance(search, amounts.SumSearch) else None
+    fingerprint = compute_fingerprint(
+        version, columns, search.classes.tolist(), strata_name, indices.tolist(), row_totals, len(search.payoffs)
+    )
     return {"data_fingerprint": fingerprint, "fingerprint_version": version}
 
 
@@ -110,14 +135,24 @@ def compute_policy(
     job: Document, job_directory: Path, manifest_paths: list[Path], exhaustive: bool, is_fingerprint: bool = False
 ) -> Document:
     format_version = job.get("format", 2)
-    settings = normalize_settings(job, format_version)
-    label, treatment = settings["label"], settings["treatment"]
+    settings = add_sum_settings(job, normalize_settings(job, format_version))
+    label, treatment = settings.get("label") or settings["outcome"], settings["treatment"]
     names = sorted({*settings["features"], *(cutoff["score"] for cutoff in settings["cutoffs"])})
     conditions = settings.get("filter", [])
     filter_names = [condition["column"] for condition in conditions]
     checked_names = treatment.get("check_columns", []) if treatment["check_balance"] else []
     input_names = sorted(
-        {*names, *checked_names, *filter_names, label["column"], treatment["column"], treatment.get("strata")} - {None}
+        {
+            *names,
+            *checked_names,
+            *filter_names,
+            label["column"],
+            treatment["column"],
+            treatment.get("strata"),
+            settings.get("weight_column"),
+            treatment.get("propensity_column"),
+        }
+        - {None}
     )
     optional_names = job["input"].get("optional_columns", [])
     tables = dataset.read_tables([job_directory / path for path in job["input"]["paths"]], input_names, optional_names)
@@ -135,7 +170,11 @@ def compute_policy(
     if "manifest" in job and not manifest_paths:
         raise dataset.InputError("the job key 'manifest' requires --manifest-input")
 
-    classes = dataset.encode_classes(tables, label["column"], [label["negative"], label["positive"]])
+    if "outcome" in settings:
+        row_amounts = amounts.read_amounts(reader, tables, label)
+    else:
+        row_amounts = dataset.encode_classes(tables, label["column"], [label["negative"], label["positive"]]).tolist()
+    classes = np.array([amount != 0 for amount in row_amounts], np.int64)
     if treatment["column"] is not None:
         classes += 2 * dataset.encode_classes(tables, treatment["column"], treatment["values"])
     for index, name in enumerate(treatment["values"]):
@@ -149,11 +188,15 @@ def compute_policy(
         name: binner.bin_categorical_column(name) if name in categorical else binner.bin_numeric_column(name)
         for name in names
     }
-    payoffs = np.array([[Fraction(value) for value in pair] for pair in settings["payoffs"]])
+    payoffs = build_payoffs(settings)
     tolerance = 1e-7 * float(max(1, abs(payoffs).max()))
     if settings["tree"] and settings["tree"]["criterion"] in ("auto", "chi_squared", "interaction"):
         tolerance = max(tolerance, 1e-3)  # Their weights amplify rounding errors.
     search = Search(format_version, settings, columns, classes, payoffs, float("inf") if exhaustive else tolerance)
+    if amounts.has_sums(settings):
+        # Its estimates are the rounded exact gains, so they need no tolerance.
+        row_totals = amounts.read_row_totals(reader, tables, settings, row_amounts)
+        search = amounts.SumSearch(format_version, settings, columns, classes, payoffs, 0, row_totals)
 
     all_rows = np.arange(len(classes))
     strata = [Stratum(search, all_rows, None)]

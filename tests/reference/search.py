@@ -38,6 +38,16 @@ class Search:
     def count_rows(self, rows: np.ndarray) -> np.ndarray:
         return np.bincount(self.classes[rows], minlength=self.payoffs.size).reshape(-1, 2)
 
+    def select_root(self, rows: np.ndarray) -> "Search":
+        """Return the search of the tree whose root has `rows`."""
+        return self
+
+    def compute_size(self, totals: np.ndarray) -> Fraction:
+        return Fraction(int(totals.sum()))
+
+    def describe_totals(self, totals: np.ndarray) -> Document:
+        return {"counts": totals.tolist()}
+
     def build_histogram(self, column: Column, rows: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """Return the indices of the non-empty value bins, their counts, and the missing bin's counts."""
         keys = column.bins[rows].astype(np.int64) * self.payoffs.size + self.classes[rows]
@@ -50,7 +60,9 @@ class Search:
         return (self.payoffs[treatment] * counts[treatment].tolist()).sum() / int(counts[treatment].sum())
 
     def find_best_treatment(self, counts: np.ndarray) -> int:
-        return max(np.flatnonzero(counts.sum(1)).tolist(), key=lambda index: self.compute_mean_payoff(counts, index))
+        return max(
+            np.flatnonzero(counts[:, :2].sum(1)).tolist(), key=lambda index: self.compute_mean_payoff(counts, index)
+        )
 
     def is_better(self, counts: np.ndarray, challenger: int, incumbent: int, squared_z_score: Fraction) -> bool:
         pair, prior = [challenger, incumbent], int(self.format_version >= 2)
@@ -73,7 +85,7 @@ class Search:
         return max(indices, key=lambda index: self.compute_mean_payoff(counts, index), default=0)
 
     def assign_treatment(self, counts: np.ndarray, inherited: int) -> int:
-        if (counts.sum(1) < self.settings["min_treatment_rows"]).any():
+        if (counts[:, :2].sum(1) < self.settings["min_treatment_rows"]).any():
             return inherited
         best, z_score = self.find_best_treatment(counts), Fraction(self.settings["tree"]["min_z_score"])
         return best if self.is_better(counts, best, inherited, z_score**2) else inherited
@@ -120,7 +132,7 @@ class Search:
     def is_valid(self, left: np.ndarray, total: np.ndarray) -> np.ndarray:
         """Return a mask over the candidates, given their left counts."""
         tree, valid = self.settings["tree"], np.ones(len(left), bool)
-        for side in (left, total - left):
+        for side in (left[..., :2], (total - left)[..., :2]):
             valid &= side.sum((1, 2)) >= tree["min_leaf_rows"]
             if tree["criterion"] != "gini":
                 valid &= (side.sum(2) >= self.settings["min_treatment_rows"]).all(1)
@@ -164,16 +176,20 @@ class Search:
         assert isinstance(gain, Fraction)
         return gain
 
+    def estimate_gains(self, criterion: str, left: np.ndarray, total: np.ndarray) -> np.ndarray:
+        baseline = self.find_best_treatment(total)
+        return compute_gains(criterion, left.astype(float), total[None].astype(float), self.payoffs, baseline)
+
     def rank_features(
         self, criterion: str, rows: np.ndarray, total: np.ndarray, count: int, min_gain: int = 0
     ) -> list[Split]:
         """Return the best candidate of each of the best `count` features, if its gain exceeds `min_gain`."""
         if criterion != "gini" and len(total) == 1:
             return []
-        baseline, candidates = self.find_best_treatment(total), {}
+        candidates = {}
         for name in self.settings["features"]:
             keys, left = self.list_candidates(self.columns[name], rows, total)
-            estimates = compute_gains(criterion, left.astype(float), total[None].astype(float), self.payoffs, baseline)
+            estimates = self.estimate_gains(criterion, left, total)
             candidates[name] = (keys, left, estimates, estimates.max(initial=min_gain))
         last_estimate = sorted(maximum for *_, maximum in candidates.values())[-count:][0]
         finalists = []
@@ -276,11 +292,11 @@ class Search:
         self, cutoff: Document, selected: np.ndarray, total: np.ndarray
     ) -> list[tuple[Fraction, str | None]]:
         """Return (objective value, treatment) pairs for a non-empty selection, in tie order."""
-        negatives, positives = selected.sum(0).tolist()
-        total_negatives, total_positives = total.sum(0).tolist()
+        negatives, positives = selected[:, :2].sum(0).tolist()
+        total_negatives, total_positives = total[:, :2].sum(0).tolist()
         match cutoff["objective"]:
             case "volume":
-                return [(Fraction(negatives + positives), None)]
+                return [(self.compute_size(selected), None)]
             case "profit":
                 return [((self.payoffs * convert_to_fractions(selected)).sum(), None)]
             case "f1":
@@ -290,7 +306,7 @@ class Search:
                     return []
                 return [(abs(Fraction(positives, total_positives) - Fraction(negatives, total_negatives)), None)]
             case "uplift":
-                supported = selected.sum(1) >= self.settings["min_treatment_rows"]
+                supported = selected[:, :2].sum(1) >= self.settings["min_treatment_rows"]
                 values: list[tuple[Fraction, str | None]] = []
                 for index, name in enumerate(self.settings["treatment"]["values"]):
                     if index and supported[0] and supported[index] and cutoff["treatment"] in (None, name):
@@ -298,7 +314,7 @@ class Search:
                         if z_score and not self.is_better(selected, index, 0, z_score**2):
                             continue
                         uplift = self.compute_mean_payoff(selected, index) - self.compute_mean_payoff(selected, 0)
-                        values.append(((negatives + positives) * uplift, name))
+                        values.append((self.compute_size(selected) * uplift, name))
                 return values
         raise ValueError(f"unknown objective {cutoff['objective']!r}")
 
@@ -326,10 +342,10 @@ class Search:
             "counts": (0 * total).tolist(),
         }
         for bin_index, selected in zip(bins[::step], counts[::step].cumsum(0), strict=True):
-            row_count = int(selected.sum())
+            row_count = int(selected[:, :2].sum())
             if row_count < cutoff["min_selected_rows"]:
                 continue
-            if not is_allowed("selected_fraction", Fraction(row_count, len(rows))):
+            if not is_allowed("selected_fraction", self.compute_size(selected) / self.compute_size(total)):
                 continue
             rate = Fraction(int(selected[:, 1].sum()), row_count)
             if not (is_allowed("positive_rate", rate) and has_rate_margin(rate, row_count)):
@@ -340,5 +356,5 @@ class Search:
                     result |= {"status": "selected", "treatment": treatment, "counts": selected.tolist()}
                     result["threshold"] = "unbounded" if threshold is None else format_number(threshold)
         if cutoff["objective"] == "uplift":
-            self.check_balance(column.name, np.array(result["counts"]), total)
+            self.check_balance(column.name, np.array(result["counts"], total.dtype), total)
         return result | {"value": None if best_value is None else format_number(best_value)}

@@ -13,7 +13,7 @@ class Stratum:
     """Rows that were randomized with equal probabilities. value is None for a job without strata."""
 
     def __init__(self, search: Search, rows: np.ndarray, value: str | None) -> None:
-        row_counts = search.count_rows(rows).sum(1)
+        row_counts = search.count_rows(rows)[:, :2].sum(1).astype(int)
         self.rows, self.value, self.is_present = rows, value, row_counts > 0
         self.leaves: dict[int, np.ndarray] = {}
         smallest = min(row_counts[0], *row_counts[self.is_present])
@@ -26,12 +26,12 @@ class Stratum:
             settings=search.settings | {"treatment": search.settings["treatment"] | {"values": names}},
             classes=2 * indices[search.classes // 2] + search.classes % 2,
             payoffs=search.payoffs[self.is_present],
-        )
+        ).select_root(rows)
 
     def expand_record(self, record: Document) -> Document:
-        counts = np.zeros((len(self.is_present), 2), np.int64)
+        counts = np.zeros((len(self.is_present), len(record["counts"][0])), object)
         counts[self.is_present] = record["counts"]
-        return record | {"counts": counts.tolist()} | ({} if self.value is None else {"stratum": self.value})
+        return record | self.search.describe_totals(counts) | ({} if self.value is None else {"stratum": self.value})
 
     def grow_tree(self) -> list[Document]:
         entries = (self.search.settings["tree"] or {}).get("fixed_splits", [])
