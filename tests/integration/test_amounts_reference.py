@@ -229,3 +229,22 @@ def test_cached_rows_of_one_job_do_not_change_the_next(cluster, tmp_path):
     # The passed checks of those jobs say nothing about this one.
     job_path = write_job(tmp_path, create_logged_job({"propensity_column": None}, max_bins=16))
     assert 'depends on column "z"' in cluster.run_job(job_path, 1, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("propensity_column", ["propensity", None])
+def test_rows_in_counting_order_equal_reference_in_every_grid(worker, tmp_path, propensity_column):
+    """Stripes of this size are sorted by treatment, and several shards add to one table."""
+    random = np.random.default_rng(0)
+    noise = {f"n{index}": random.integers(0, 3, 300_000) for index in range(20)}
+    table = create_logged_table(300_000, **noise)
+    treatment = {"propensity_column": propensity_column, "check_balance": bool(propensity_column)}
+    job = create_logged_job(treatment, features=["x", "z", "channel", *noise], max_bins=12, tree={"max_depth": 3})
+    job["input"] = {"filter": [{"column": "z", "op": "<", "value": 2}]}
+    job_path = write_job(tmp_path, job, [table[:70_000], table[70_000:150_000], table[150_000:]])
+    expected, fingerprint = run_reference(job_path).encode(), json.loads(run_reference(job_path, "--fingerprint"))
+    job = replace_input(json.loads(job_path.read_text()), paths=[str(tmp_path / "data")])
+    for worker_count, width, speculation in [(3, 3, True), (3, 1, False), (1, 1, True), (2, 2, False)]:
+        parameters = {"speculation": speculation, "row_group_width": width}
+        api_path = worker.submit_job(job, worker_count=worker_count, parameters=parameters)
+        assert worker.wait_for_result(api_path) == expected, f"{worker_count=} {parameters=}"
+        assert fingerprint.items() <= worker.request_document(api_path)["details"].items()
