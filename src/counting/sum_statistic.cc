@@ -114,7 +114,8 @@ class SumAccumulator final : public TileAccumulator {
       const size_t size = rows->get_rows().size();
       for (const uint32_t label : {kNegativeLabel, kPositiveLabel}) {
         const size_t segment = node_index * count_classes(treatment_count_) + get_class_index(treatment, label);
-        row_count += lists_.emplace_back(rows->get_segment(segment, {bins.get() + column_index * size, size})).bins.size();
+        row_count +=
+            lists_.emplace_back(rows->get_segment(segment, {bins.get() + column_index * size, size})).bins.size();
       }
     }
     if (row_count <= kMaxListedRowsPerBin * bin_counts_[column_index]) {
@@ -287,8 +288,9 @@ class SumStatistic final : public Statistic {
     void* cells = memory.data() + cell_count * kCountBytesPerCell;
     size_t size_bytes = memory.size() - cell_count * kCountBytesPerCell;
     std::align(alignof(Cell), cell_count * sizeof(Cell), cells, size_bytes);
-    return std::make_unique<SumWorkspace<Cell>>(counts_->create_workspace(memory.first(cell_count * kCountBytesPerCell)),
-                                                treatment_count_, std::span(static_cast<Cell*>(cells), cell_count));
+    return std::make_unique<SumWorkspace<Cell>>(
+        counts_->create_workspace(memory.first(cell_count * kCountBytesPerCell)), treatment_count_,
+        std::span(static_cast<Cell*>(cells), cell_count));
   }
 
   [[nodiscard]] size_t get_decoded_size(uint32_t bin_count) const override {

@@ -110,7 +110,8 @@ SummedRows::SummedRows(const RowSegments& segments, const RowAmounts& amounts)
   for (size_t first_row = 0; first_row < 64 * mask.size(); first_row += 64) {
     const size_t first_nonzero_index = nonzero_index;
     uint64_t nonzero_bits = 0;
-    for (; nonzero_index < amounts.amounts.size() && amounts.nonzero_rows[nonzero_index] < first_row + 64; ++nonzero_index)
+    for (; nonzero_index < amounts.amounts.size() && amounts.nonzero_rows[nonzero_index] < first_row + 64;
+         ++nonzero_index)
       nonzero_bits |= uint64_t{1} << (amounts.nonzero_rows[nonzero_index] - first_row);
     const uint64_t selected_bits = mask[first_row / 64];
     for (uint64_t bits = has_weights ? selected_bits : selected_bits & nonzero_bits; bits != 0; bits &= bits - 1) {
@@ -142,8 +143,10 @@ size_t SummedRows::get_memory_size() const {
 RowList SummedRows::get_segment(size_t segment, std::span<const uint16_t> bins) const {
   const size_t offset = segment_offsets_[segment];
   const size_t row_count = segment_offsets_[segment + 1] - offset;
-  return {bins.subspan(offset, row_count), weights_.empty() ? std::span(weights_) : std::span(weights_).subspan(offset, row_count),
-          std::span(amounts_).subspan(amount_offsets_[segment], amount_offsets_[segment + 1] - amount_offsets_[segment])};
+  return {
+      bins.subspan(offset, row_count),
+      weights_.empty() ? std::span(weights_) : std::span(weights_).subspan(offset, row_count),
+      std::span(amounts_).subspan(amount_offsets_[segment], amount_offsets_[segment + 1] - amount_offsets_[segment])};
 }
 
 }  // namespace exactsplit

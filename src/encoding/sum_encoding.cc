@@ -123,7 +123,8 @@ void add_rows(const RowList& rows, std::span<Cell> table) {
   const auto find_cell = [cells = table.data()](uint16_t bin) -> Cell& { return cells[bin]; };
   if (rows.amounts.empty())
     return add_row_arrays<void, Cell>(rows.bins.size(), rows.bins.data(), rows.weights.data(), nullptr, find_cell);
-  add_row_arrays<int64_t, Cell>(rows.bins.size(), rows.bins.data(), rows.weights.data(), rows.amounts.data(), find_cell);
+  add_row_arrays<int64_t, Cell>(rows.bins.size(), rows.bins.data(), rows.weights.data(), rows.amounts.data(),
+                                find_cell);
 }
 
 void append_list_chunk(uint32_t treatment, const RowList& rows, Bytes& output) {

@@ -9,7 +9,7 @@
 
 // The encoded sums of one (feature, node) histogram are any number of chunks, so concatenation adds them. A chunk has
 // rows of one treatment. It starts with that index as a varint, and a byte for its kind:
-//   List:  the row count (varint), each row's uint16 bin, its uint32 w if Cell has weights, and its y in 0, 4 or 8 bytes.
+//   List:  the row count (varint), the uint16 bins, the uint32 w if Cell has weights, and the y in 0, 4 or 8 bytes.
 //   Table: a byte width for each sum of a cell, each bin's sums in two's complement, and 16 bytes of padding.
 // The encoding is exchanged between workers of one release, and is never stored. Cell is TreatmentSums or AmountSums.
 // All functions are thread-safe.

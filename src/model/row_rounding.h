@@ -14,7 +14,8 @@ std::optional<uint32_t> round_weight(double weight, double propensity);
 
 class AmountRounder {
  public:
-  explicit AmountRounder(const Rational& resolution) : resolution_(resolution), scale_(Rational(1 / resolution).get_d()) {}
+  explicit AmountRounder(const Rational& resolution)
+      : resolution_(resolution), scale_(Rational(1 / resolution).get_d()) {}
 
   // Returns round(amount / resolution), or nothing unless its magnitude is below kWeightedAmountLimit.
   [[nodiscard]] std::optional<int64_t> round_amount(double amount) const;

@@ -49,7 +49,8 @@ class NumberColumn {
 ChunkAmounts read_chunk_amounts(const JobContext& context, RowRange rows, std::span<const uint8_t> classes) {
   const Settings& settings = context.job->settings;
   const SumSettings& sums = *settings.sums;
-  const NumberColumn amounts(context, sums.resolution ? std::optional(settings.label.column) : std::nullopt, rows, classes);
+  const NumberColumn amounts(context, sums.resolution ? std::optional(settings.label.column) : std::nullopt, rows,
+                             classes);
   const NumberColumn weights(context, sums.weight_column, rows, classes);
   const NumberColumn propensities(context, sums.propensity_column, rows, classes);
   const AmountRounder rounder(sums.resolution.value_or(1));
@@ -65,7 +66,8 @@ ChunkAmounts read_chunk_amounts(const JobContext& context, RowRange rows, std::s
       if (!chunk.weights.empty()) chunk.weights[offset] = *weight;
     } else if (chunk.invalid.row_count++ == 0) {
       std::vector<std::string> descriptions;
-      for (const NumberColumn* column : {&amounts, &weights, &propensities}) column->describe_cell(offset, descriptions);
+      for (const NumberColumn* column : {&amounts, &weights, &propensities})
+        column->describe_cell(offset, descriptions);
       chunk.invalid.first_row = rows.begin + offset;
       chunk.invalid.first_cells = fmt::to_string(fmt::join(descriptions, ", "));
     }
@@ -79,10 +81,10 @@ void throw_invalid_amounts(const JobContext& context, const InvalidAmounts& inva
   if (settings.sums->propensity_column) limits.emplace_back("a propensity above 0 and at most 1");
   if (settings.has_weights()) limits.emplace_back("weight / propensity between 1/512 and 65536");
   if (settings.has_outcome()) {
-    limits.push_back(fmt::format("|amount|{} below {:.4g}, which grows with outcome.resolution",
-                                 settings.has_weights() ? " x weight / propensity" : "",
-                                 settings.sums->resolution->get_d() * kWeightedAmountLimit /
-                                     (settings.has_weights() ? kWeightScale : 1)));
+    limits.push_back(fmt::format(
+        "|amount|{} below {:.4g}, which grows with outcome.resolution",
+        settings.has_weights() ? " x weight / propensity" : "",
+        settings.sums->resolution->get_d() * kWeightedAmountLimit / (settings.has_weights() ? kWeightScale : 1)));
   }
   const RowLocation location = context.dataset->locate_row(invalid.first_row);
   throw_invalid_input(

@@ -51,14 +51,16 @@ std::vector<SumVector> read_node_sums(std::span<const uint64_t> counters, uint32
 
 std::unique_ptr<Step> create_root_sum_step(const BinSource& source, uint64_t row_count, double progress) {
   if (row_count >= kSummedRowLimit) {
-    throw_invalid_input("cannot sum amounts or weights: row_count={}, expected less than {}; select rows with input.filter",
-                        row_count, kSummedRowLimit);
+    throw_invalid_input(
+        "cannot sum amounts or weights: row_count={}, expected less than {}; select rows with input.filter", row_count,
+        kSummedRowLimit);
   }
   return std::make_unique<CounterStep>("sums", ProgressRange{progress, progress}, [&source](RowRange shard) {
     const std::vector<uint8_t> strata = source.has_strata() ? source.list_strata(shard) : std::vector<uint8_t>();
     Counters counters;
-    append_node_sums(source, shard, std::max<size_t>(1, source.get_stratum_texts().size()),
-                     [&](size_t row) { return strata[row]; }, counters);
+    append_node_sums(
+        source, shard, std::max<size_t>(1, source.get_stratum_texts().size()), [&](size_t row) { return strata[row]; },
+        counters);
     return counters;
   });
 }

@@ -43,7 +43,8 @@ void PrefixBlocks::sum_histogram(const SumHistogram& histogram, TotalsView node)
   const uint32_t treatment_count = histogram.get_treatment_count();
   node_ = node;
   value_bin_count_ = histogram.get_bin_count() - 1;
-  block_size_ = std::max(kMinBlockSize, (value_bin_count_ * treatment_count + kMaxBoundaryCount - 1) / kMaxBoundaryCount);
+  block_size_ =
+      std::max(kMinBlockSize, (value_bin_count_ * treatment_count + kMaxBoundaryCount - 1) / kMaxBoundaryCount);
   block_count_ = (value_bin_count_ + block_size_ - 1) / block_size_;
   boundaries_.resize(std::max<size_t>(boundaries_.size(), size_t{treatment_count} * (block_count_ + 1)));
   node_means_.resize(treatment_count);
@@ -54,26 +55,27 @@ void PrefixBlocks::sum_histogram(const SumHistogram& histogram, TotalsView node)
     const double center = node_means_[treatment] = whole.mean;
     residual_errors_[treatment] = kResidualMargin * std::sqrt(whole.row_count.upper * whole.squared_amount);
     Boundary* const boundaries = &boundaries_[size_t{treatment} * (block_count_ + 1)];
-    histogram.visit_treatment(treatment, [&]<typename Cell>(const auto* negatives, const auto* positives, const Cell* cells) {
-      Cell sums;
-      uint64_t negative_count = 0;
-      uint64_t positive_count = 0;
-      double residual = 0;
-      for (uint32_t block = 0;; ++block) {
-        boundaries[block] = {expand_cell(sums, negative_count + positive_count), negative_count, positive_count};
-        if (block == block_count_) break;
-        Interval residuals{residual, residual};
-        const Range bins = get_bins(block);
-        for (size_t bin = bins.begin; bin < bins.end; ++bin) {
-          sums += cells[bin];
-          negative_count += negatives[bin];
-          positive_count += positives[bin];
-          residual += compute_residual(expand_cell(cells[bin], uint64_t{negatives[bin]} + positives[bin]), center);
-          residuals = {std::min(residuals.lower, residual), std::max(residuals.upper, residual)};
-        }
-        boundaries[block].residuals = residuals;
-      }
-    });
+    histogram.visit_treatment(
+        treatment, [&]<typename Cell>(const auto* negatives, const auto* positives, const Cell* cells) {
+          Cell sums;
+          uint64_t negative_count = 0;
+          uint64_t positive_count = 0;
+          double residual = 0;
+          for (uint32_t block = 0;; ++block) {
+            boundaries[block] = {expand_cell(sums, negative_count + positive_count), negative_count, positive_count};
+            if (block == block_count_) break;
+            Interval residuals{residual, residual};
+            const Range bins = get_bins(block);
+            for (size_t bin = bins.begin; bin < bins.end; ++bin) {
+              sums += cells[bin];
+              negative_count += negatives[bin];
+              positive_count += positives[bin];
+              residual += compute_residual(expand_cell(cells[bin], uint64_t{negatives[bin]} + positives[bin]), center);
+              residuals = {std::min(residuals.lower, residual), std::max(residuals.upper, residual)};
+            }
+            boundaries[block].residuals = residuals;
+          }
+        });
   }
   Totals totals = missing_;
   copy_prefix(block_count_, /*has_missing=*/true, totals);
@@ -114,7 +116,8 @@ void PrefixBlocks::bound_children(Range blocks, bool missing_goes_left, std::spa
     };
     Interval residuals = boundaries[blocks.begin].residuals;
     for (const Boundary& boundary : boundaries.subspan(blocks.begin, blocks.size()))
-      residuals = {std::min(residuals.lower, boundary.residuals.lower), std::max(residuals.upper, boundary.residuals.upper)};
+      residuals = {std::min(residuals.lower, boundary.residuals.lower),
+                   std::max(residuals.upper, boundary.residuals.upper)};
     const double offset = compute_residual(missing.sums, center);
     const double error = residual_errors_[treatment];
     residuals = {residuals.lower + offset - error, residuals.upper + offset + error};
@@ -122,7 +125,8 @@ void PrefixBlocks::bound_children(Range blocks, bool missing_goes_left, std::spa
     const RowSet last = get_left(blocks.end);
     left[treatment] = create_range_box(first, last, center, residuals);
     // The node's residual is 0, within the error.
-    right[treatment] = create_range_box(get_right(last), get_right(first), center, {-residuals.upper, -residuals.lower});
+    right[treatment] =
+        create_range_box(get_right(last), get_right(first), center, {-residuals.upper, -residuals.lower});
   }
 }
 

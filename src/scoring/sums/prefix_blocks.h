@@ -45,9 +45,9 @@ class PrefixBlocks {
   uint32_t value_bin_count_ = 0;
   uint32_t block_size_ = 0;
   uint32_t block_count_ = 0;
-  std::vector<Boundary> boundaries_;      // By treatment, then block. One more follows the last block.
-  std::vector<double> node_means_;        // By treatment.
-  std::vector<double> residual_errors_;   // By treatment.
+  std::vector<Boundary> boundaries_;     // By treatment, then block. One more follows the last block.
+  std::vector<double> node_means_;       // By treatment.
+  std::vector<double> residual_errors_;  // By treatment.
   TotalsView node_{CountSpan()};
   Totals missing_;
 };

@@ -38,13 +38,15 @@ Number compute_group_term(const Settings& settings, TotalsView root, TotalsView 
     if (!settings.sums->propensity_column) shares[treatment] = convert_sum<Number>(root.sums[treatment].weight);
     estimates[treatment] = convert_sum<Number>(group.sums[treatment].weight) / shares[treatment];
   }
-  const Number share_sum = settings.sums->propensity_column ? Number(treatment_count) : convert_sum<Number>(sum_weights(root.sums));
+  const Number share_sum =
+      settings.sums->propensity_column ? Number(treatment_count) : convert_sum<Number>(sum_weights(root.sums));
   const Number pooled_estimate = convert_sum<Number>(sum_weights(group.sums)) / share_sum;
   std::vector<Number> precisions(treatment_count);
   Number precision_sum = 0;
   Number estimate_sum = 0;
   for (size_t treatment = 0; treatment < treatment_count; ++treatment) {
-    const Number expected = pooled_estimate * shares[treatment] * convert_sum<Number>(root.sums[treatment].squared_weight) /
+    const Number expected = pooled_estimate * shares[treatment] *
+                            convert_sum<Number>(root.sums[treatment].squared_weight) /
                             convert_sum<Number>(root.sums[treatment].weight);
     const Int128 rounded_count = settings.has_weights() ? count_treatment_rows(group.counts, treatment) : 0;
     const Number variance = std::max(convert_sum<Number>(group.sums[treatment].squared_weight), expected) +
@@ -96,10 +98,11 @@ void throw_propensity_error(const Settings& settings, ByteView entry, const std:
   throw_invalid_input(
       "cannot estimate uplift{}: {} ({} skips this check)", format_stratum_suffix(stratum),
       propensity_column
-          ? fmt::format("the rows contradict the propensities in column {}: weighted by them, the treatments still differ in "
-                        "column {}; give the probability with which each row got its treatment, and exclude rows in "
-                        "which a treatment had none with input.filter or treatment.strata",
-                        quote_text(*propensity_column), column)
+          ? fmt::format(
+                "the rows contradict the propensities in column {}: weighted by them, the treatments still differ in "
+                "column {}; give the probability with which each row got its treatment, and exclude rows in "
+                "which a treatment had none with input.filter or treatment.strata",
+                quote_text(*propensity_column), column)
           : fmt::format("treatment assignment depends on column {}; give each row's probability of its treatment in "
                         "treatment.propensity_column, or declare treatment.strata",
                         column),

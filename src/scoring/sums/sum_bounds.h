@@ -7,8 +7,8 @@
 #include "model/settings.h"
 #include "model/sums.h"
 
-// Float64 bounds on the estimates and gains of a job with sums. docs/scoring-filter.md proves them. They are the same on
-// every CPU.
+// Float64 bounds on the estimates and gains of a job with sums. docs/scoring-filter.md proves them. They are the same
+// on every CPU.
 namespace exactsplit {
 
 // The relative margin that covers the roundings of one formula: 512 times the unit roundoff.

@@ -45,7 +45,8 @@ class ObjectiveBounds {
       return scale_bounds({value, value}, 1);
     }
     for (uint32_t treatment = 0; treatment < boxes_.size(); ++treatment)
-      boxes_[treatment] = create_point_box(count_treatment_rows(selection.counts, treatment), selection.sums[treatment]);
+      boxes_[treatment] =
+          create_point_box(count_treatment_rows(selection.counts, treatment), selection.sums[treatment]);
     bounds_.bound_variances(boxes_, variances_);
     Interval best{kUndefinedBound, kUndefinedBound};
     for (const uint32_t treatment : list_uplift_treatments(settings_, cutoff_, selection)) {
@@ -56,7 +57,8 @@ class ObjectiveBounds {
       if (z_score_ == 0 || uplift.lower > margin.upper) best.lower = std::max(best.lower, uplift.lower);
       if (z_score_ == 0 || uplift.upper > margin.lower) best.upper = std::max(best.upper, uplift.upper);
     }
-    return best.upper == kUndefinedBound ? best : scale_bounds(best, compute_population_size(settings_, selection).get_d());
+    return best.upper == kUndefinedBound ? best
+                                         : scale_bounds(best, compute_population_size(settings_, selection).get_d());
   }
 
  private:
@@ -137,7 +139,7 @@ CutoffResult search_sum_cutoff(const Settings& settings, const CutoffSettings& c
     const std::optional<ObjectiveValue> objective = compute_sum_objective(settings, cutoff, selection);
     if (!objective || (best_value && objective->value <= *best_value)) return;
     best_value = objective->value;
-    result = {CutoffStatus::kSelected, std::nullopt, objective->treatment, selection.counts,
+    result = {CutoffStatus::kSelected,           std::nullopt,  objective->treatment, selection.counts,
               round_to_double(objective->value), selection.sums};
     if (bin_count < value_bin_count) result.edge_index = (is_above ? value_bin_count - bin_count : bin_count) - 1;
   });

@@ -177,7 +177,8 @@ SumSplitSearcher::SumSplitSearcher(const Settings& settings, TotalsView node,
                                    NodeThresholds* thresholds)
     : settings_(settings), node_(node), winner_count_(winner_count), bounds_(settings, find_baseline(settings, node)) {
   if (!can_split_node(settings, node)) return;
-  if (settings.tree->criterion == Criterion::kEuclidean) node_measure_ = compute_euclidean_measure(settings, node).get_d();
+  if (settings.tree->criterion == Criterion::kEuclidean)
+    node_measure_ = compute_euclidean_measure(settings, node).get_d();
   for (const Criterion criterion : list_searched_criteria(settings)) {
     const uint32_t min_gain =
         criterion == Criterion::kInteraction ? min_interaction_gain.value_or(get_min_interaction_gain(settings)) : 0;
@@ -203,7 +204,8 @@ void SumSplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, cons
 
 std::vector<Split> SumSplitSearcher::list_winners() const {
   std::vector<Split> winners;
-  for (const Ranking& ranking : rankings_) winners.insert(winners.end(), ranking.winners.begin(), ranking.winners.end());
+  for (const Ranking& ranking : rankings_)
+    winners.insert(winners.end(), ranking.winners.begin(), ranking.winners.end());
   return winners;
 }
 

@@ -18,8 +18,9 @@ namespace exactsplit {
 class SumSplitSearcher {
  public:
   // `settings` are those of a Stratum. They, the memory of `node`, and `thresholds` must outlive the searcher.
-  SumSplitSearcher(const Settings& settings, TotalsView node, std::optional<uint32_t> min_interaction_gain = std::nullopt,
-                   uint32_t winner_count = 1, NodeThresholds* thresholds = nullptr);
+  SumSplitSearcher(const Settings& settings, TotalsView node,
+                   std::optional<uint32_t> min_interaction_gain = std::nullopt, uint32_t winner_count = 1,
+                   NodeThresholds* thresholds = nullptr);
 
   // Throws kInternal unless the bins sum to the node's counts and sums.
   void add_feature(uint32_t feature_index, ColumnKind kind, const SumHistogram& histogram);
