@@ -21,7 +21,7 @@ struct RowSet {
 };
 
 // `residuals` bound S - `center` W in all sets between `inner` and `outer`.
-TreatmentBox create_range_box(const RowSet& inner, const RowSet& outer, double center, Interval residuals) {
+TreatmentBox create_range_box(const RowSet& inner, const RowSet& outer, double center, RealBounds residuals) {
   TreatmentBox box = create_point_box(inner.row_count, inner.sums);
   box.row_count.upper = static_cast<double>(static_cast<int64_t>(outer.row_count));
   box.weight.upper = static_cast<double>(static_cast<int64_t>(outer.sums.weight));
@@ -64,7 +64,7 @@ void PrefixBlocks::sum_histogram(const SumHistogram& histogram, TotalsView node)
           for (uint32_t block = 0;; ++block) {
             boundaries[block] = {expand_cell(sums, negative_count + positive_count), negative_count, positive_count};
             if (block == block_count_) break;
-            Interval residuals{residual, residual};
+            RealBounds residuals{residual, residual};
             const Range bins = get_bins(block);
             for (size_t bin = bins.begin; bin < bins.end; ++bin) {
               sums += cells[bin];
@@ -114,7 +114,7 @@ void PrefixBlocks::bound_children(Range blocks, bool missing_goes_left, std::spa
     const auto get_right = [&](const RowSet& rows) {
       return RowSet{count_treatment_rows(node_.counts, treatment) - rows.row_count, node_.sums[treatment] - rows.sums};
     };
-    Interval residuals = boundaries[blocks.begin].residuals;
+    RealBounds residuals = boundaries[blocks.begin].residuals;
     for (const Boundary& boundary : boundaries.subspan(blocks.begin, blocks.size()))
       residuals = {std::min(residuals.lower, boundary.residuals.lower),
                    std::max(residuals.upper, boundary.residuals.upper)};

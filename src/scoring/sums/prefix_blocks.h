@@ -35,7 +35,7 @@ class PrefixBlocks {
     TreatmentSums sums;
     uint64_t negative_count = 0;
     uint64_t positive_count = 0;
-    Interval residuals;  // The range of S - W times the node's mean, over the prefixes that end in the block.
+    RealBounds residuals;  // The range of S - W times the node's mean, over the prefixes that end in the block.
   };
 
   [[nodiscard]] std::span<const Boundary> get_boundaries(uint32_t treatment) const {

@@ -11,15 +11,15 @@ namespace {
 double square(double value) { return value * value; }
 
 // `bounds` are not negative.
-Interval add_margin(Interval bounds) { return {bounds.lower * (1 - kSumMargin), bounds.upper * (1 + kSumMargin)}; }
+RealBounds add_margin(RealBounds bounds) { return {bounds.lower * (1 - kSumMargin), bounds.upper * (1 + kSumMargin)}; }
 
 // Returns bounds on the square of a value within `radius` of `center`.
-Interval bound_square(double center, double radius) {
+RealBounds bound_square(double center, double radius) {
   return {square(std::max(0.0, std::abs(center) - radius)), square(std::abs(center) + radius)};
 }
 
 // Returns bounds on the sum of w^2 (y - m)^2 over the inner set.
-Interval bound_deviation(const TreatmentBox& box) {
+RealBounds bound_deviation(const TreatmentBox& box) {
   const double slope = box.cross_product - box.mean * box.squared_weight;
   const double center = box.squared_amount - box.mean * (box.cross_product + slope);
   const double magnitude = box.squared_amount + square(std::abs(box.mean) + box.mean_radius) * box.squared_weight;
@@ -27,8 +27,8 @@ Interval bound_deviation(const TreatmentBox& box) {
   return {std::max(0.0, center - radius), center + radius + square(box.mean_radius) * box.squared_weight};
 }
 
-Interval bound_total_weight(SetBox box) {
-  Interval weight;
+RealBounds bound_total_weight(SetBox box) {
+  RealBounds weight;
   for (const TreatmentBox& treatment : box) {
     weight.lower += treatment.weight.lower;
     weight.upper += treatment.weight.upper;
@@ -37,24 +37,24 @@ Interval bound_total_weight(SetBox box) {
 }
 
 // Returns bounds on the weighted positive rate of all treatments together.
-Interval bound_pooled_rate(SetBox box) {
-  Interval positive_weight;
+RealBounds bound_pooled_rate(SetBox box) {
+  RealBounds positive_weight;
   for (const TreatmentBox& treatment : box) {
     positive_weight.lower += treatment.weight.lower * std::max(0.0, treatment.mean - treatment.mean_radius);
     positive_weight.upper += treatment.weight.upper * std::min(1.0, treatment.mean + treatment.mean_radius);
   }
-  const Interval weight = bound_total_weight(box);
+  const RealBounds weight = bound_total_weight(box);
   return add_margin(
       {positive_weight.lower / std::max(1.0, weight.upper), positive_weight.upper / std::max(1.0, weight.lower)});
 }
 
-Interval bound_gini(SetBox left, SetBox right, double node_weight) {
-  const Interval left_rate = bound_pooled_rate(left);
-  const Interval right_rate = bound_pooled_rate(right);
+RealBounds bound_gini(SetBox left, SetBox right, double node_weight) {
+  const RealBounds left_rate = bound_pooled_rate(left);
+  const RealBounds right_rate = bound_pooled_rate(right);
   const double first = left_rate.lower - right_rate.upper;
   const double second = right_rate.lower - left_rate.upper;
-  const Interval left_weight = bound_total_weight(left);
-  const Interval right_weight = bound_total_weight(right);
+  const RealBounds left_weight = bound_total_weight(left);
+  const RealBounds right_weight = bound_total_weight(right);
   const double scale = 2 / square(node_weight);
   return add_margin({scale * left_weight.lower * right_weight.lower * square(std::max({0.0, first, second})),
                      scale * left_weight.upper * right_weight.upper * square(std::min(first, second))});
@@ -87,7 +87,7 @@ SumBounds::SumBounds(const Settings& settings, uint32_t baseline)
     offsets_.push_back(Rational(payoffs[kNegativeLabel] - settings.payoffs[baseline][kNegativeLabel]).get_d());
 }
 
-Interval SumBounds::bound_uplift(SetBox box, uint32_t treatment) const {
+RealBounds SumBounds::bound_uplift(SetBox box, uint32_t treatment) const {
   const double center =
       offsets_[treatment] + spreads_[treatment] * box[treatment].mean - spreads_[baseline_] * box[baseline_].mean;
   const double radius = kSumMargin * std::abs(offsets_[treatment]) +
@@ -96,11 +96,11 @@ Interval SumBounds::bound_uplift(SetBox box, uint32_t treatment) const {
   return {center - radius, center + radius};
 }
 
-void SumBounds::bound_variances(SetBox box, std::span<Interval> variances) const {
-  Interval floor{variance_prior_, variance_prior_};
+void SumBounds::bound_variances(SetBox box, std::span<RealBounds> variances) const {
+  RealBounds floor{variance_prior_, variance_prior_};
   double row_count = 0;
   for (size_t treatment = 0; treatment < box.size(); ++treatment) {
-    const Interval deviation = bound_deviation(box[treatment]);
+    const RealBounds deviation = bound_deviation(box[treatment]);
     const double scale = square(spreads_[treatment] / std::max(1.0, box[treatment].weight.upper));
     variances[treatment] = {scale * deviation.lower, scale * deviation.upper};
     floor.lower += square(box[treatment].row_count.lower) * variances[treatment].lower;
@@ -114,7 +114,7 @@ void SumBounds::bound_variances(SetBox box, std::span<Interval> variances) const
   }
 }
 
-Interval SumBounds::bound_interaction(SetBox left, SetBox right) const {
+RealBounds SumBounds::bound_interaction(SetBox left, SetBox right) const {
   if (variance_prior_ == 0) return {};
   bound_variances(left, left_variances_);
   bound_variances(right, right_variances_);
@@ -130,7 +130,7 @@ Interval SumBounds::bound_interaction(SetBox left, SetBox right) const {
     max_difference = std::max(max_difference, std::abs(get_difference(index)));
   }
   const double center = difference_sum / weight_sum;
-  Interval square_sum;
+  RealBounds square_sum;
   double radius_sum = 0;
   for (size_t index = 0; index < left.size(); ++index) {
     const double distance = std::abs(get_difference(index) - center);
@@ -144,32 +144,32 @@ Interval SumBounds::bound_interaction(SetBox left, SetBox right) const {
   return add_margin({square(std::max(0.0, least_norm)), square_sum.upper});
 }
 
-Interval SumBounds::bound_weighted_measure(Criterion criterion, SetBox child) const {
-  Interval measure;
+RealBounds SumBounds::bound_weighted_measure(Criterion criterion, SetBox child) const {
+  RealBounds measure;
   for (uint32_t treatment = 0; treatment < child.size(); ++treatment) {
     if (criterion == Criterion::kPayoff && treatment != baseline_) {
-      const Interval uplift = bound_uplift(child, treatment);
+      const RealBounds uplift = bound_uplift(child, treatment);
       measure = {std::max(measure.lower, uplift.lower), std::max(measure.upper, uplift.upper)};
     } else if (criterion == Criterion::kEuclidean && treatment != 0) {
-      const Interval term =
+      const RealBounds term =
           bound_square(child[treatment].mean - child[0].mean, child[treatment].mean_radius + child[0].mean_radius);
       measure.lower += 2 * squared_unit_ * term.lower;
       measure.upper += 2 * squared_unit_ * term.upper;
     }
   }
-  const Interval weight = bound_total_weight(child);
+  const RealBounds weight = bound_total_weight(child);
   return {weight.lower * measure.lower, weight.upper * measure.upper};
 }
 
-Interval SumBounds::bound_gain(Criterion criterion, SetBox left, SetBox right, double node_weight,
-                               double node_measure) const {
+RealBounds SumBounds::bound_gain(Criterion criterion, SetBox left, SetBox right, double node_weight,
+                                 double node_measure) const {
   if (criterion == Criterion::kInteraction) return bound_interaction(left, right);
   if (criterion == Criterion::kGini) return bound_gini(left, right, node_weight);
-  const Interval first = bound_weighted_measure(criterion, left);
-  const Interval second = bound_weighted_measure(criterion, right);
-  const Interval mean =
+  const RealBounds first = bound_weighted_measure(criterion, left);
+  const RealBounds second = bound_weighted_measure(criterion, right);
+  const RealBounds mean =
       add_margin({(first.lower + second.lower) / node_weight, (first.upper + second.upper) / node_weight});
-  const Interval node = add_margin({node_measure, node_measure});
+  const RealBounds node = add_margin({node_measure, node_measure});
   return {mean.lower - node.upper, mean.upper - node.lower};
 }
 

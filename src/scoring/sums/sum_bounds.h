@@ -20,15 +20,15 @@ inline double convert_to_double(Int128 value) {
   return 0x1p64 * static_cast<double>(static_cast<int64_t>(value >> 64) - (low >> 63)) + static_cast<double>(low);
 }
 
-struct Interval {
+struct RealBounds {
   double lower = 0;
   double upper = 0;
 };
 
 // One treatment in a range of row sets, each of which contains an inner set and is contained in an outer set.
 struct TreatmentBox {
-  Interval row_count;
-  Interval weight;
+  RealBounds row_count;
+  RealBounds weight;
   double mean = 0;  // Every set's S / W is within mean_radius of it.
   double mean_radius = 0;
   double squared_weight = 0;  // These three are of the inner set.
@@ -49,29 +49,29 @@ class SumBounds {
   SumBounds(const Settings& settings, uint32_t baseline);
 
   // Returns bounds on the v of `treatment` minus that of the baseline. Both have rows in every set.
-  [[nodiscard]] Interval bound_uplift(SetBox box, uint32_t treatment) const;
+  [[nodiscard]] RealBounds bound_uplift(SetBox box, uint32_t treatment) const;
 
   // Sets bounds on each treatment's u. The upper ones hold only for a single set.
-  void bound_variances(SetBox box, std::span<Interval> variances) const;
+  void bound_variances(SetBox box, std::span<RealBounds> variances) const;
 
   // Returns bounds on the gain of the valid candidates in the boxes, given the node's total weight and, for
   // kEuclidean, its measure. The lower bound holds only for a single candidate.
-  [[nodiscard]] Interval bound_gain(Criterion criterion, SetBox left, SetBox right, double node_weight,
-                                    double node_measure) const;
+  [[nodiscard]] RealBounds bound_gain(Criterion criterion, SetBox left, SetBox right, double node_weight,
+                                      double node_measure) const;
 
  private:
-  [[nodiscard]] Interval bound_interaction(SetBox left, SetBox right) const;
+  [[nodiscard]] RealBounds bound_interaction(SetBox left, SetBox right) const;
   // Returns bounds on a child's total weight times its measure.
-  [[nodiscard]] Interval bound_weighted_measure(Criterion criterion, SetBox child) const;
+  [[nodiscard]] RealBounds bound_weighted_measure(Criterion criterion, SetBox child) const;
 
   uint32_t baseline_;
   std::vector<double> offsets_;  // By treatment: the payoff at y = 0.
   std::vector<double> spreads_;  // By treatment: the payoff of one unit of y.
   double variance_prior_;
   double squared_unit_;
-  mutable std::vector<Interval> left_variances_;
-  mutable std::vector<Interval> right_variances_;
-  mutable std::vector<Interval> inverse_variances_;
+  mutable std::vector<RealBounds> left_variances_;
+  mutable std::vector<RealBounds> right_variances_;
+  mutable std::vector<RealBounds> inverse_variances_;
 };
 
 }  // namespace exactsplit

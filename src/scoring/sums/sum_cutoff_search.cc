@@ -39,7 +39,7 @@ class ObjectiveBounds {
         boxes_(settings.get_treatment_count()),
         variances_(boxes_.size()) {}
 
-  Interval bound_objective(TotalsView selection) {
+  RealBounds bound_objective(TotalsView selection) {
     if (cutoff_.objective != Objective::kUplift) {
       const double value = compute_sum_objective(settings_, cutoff_, selection)->value.get_d();
       return scale_bounds({value, value}, 1);
@@ -48,12 +48,12 @@ class ObjectiveBounds {
       boxes_[treatment] =
           create_point_box(count_treatment_rows(selection.counts, treatment), selection.sums[treatment]);
     bounds_.bound_variances(boxes_, variances_);
-    Interval best{kUndefinedBound, kUndefinedBound};
+    RealBounds best{kUndefinedBound, kUndefinedBound};
     for (const uint32_t treatment : list_uplift_treatments(settings_, cutoff_, selection)) {
-      const Interval uplift = bounds_.bound_uplift(boxes_, treatment);
-      const Interval margin = scale_bounds({std::sqrt(variances_[treatment].lower + variances_[0].lower),
-                                            std::sqrt(variances_[treatment].upper + variances_[0].upper)},
-                                           z_score_);
+      const RealBounds uplift = bounds_.bound_uplift(boxes_, treatment);
+      const RealBounds margin = scale_bounds({std::sqrt(variances_[treatment].lower + variances_[0].lower),
+                                              std::sqrt(variances_[treatment].upper + variances_[0].upper)},
+                                             z_score_);
       if (z_score_ == 0 || uplift.lower > margin.upper) best.lower = std::max(best.lower, uplift.lower);
       if (z_score_ == 0 || uplift.upper > margin.lower) best.upper = std::max(best.upper, uplift.upper);
     }
@@ -62,7 +62,7 @@ class ObjectiveBounds {
   }
 
  private:
-  static Interval scale_bounds(Interval bounds, double factor) {
+  static RealBounds scale_bounds(RealBounds bounds, double factor) {
     return {factor * (bounds.lower - kSumMargin * std::abs(bounds.lower)),
             factor * (bounds.upper + kSumMargin * std::abs(bounds.upper))};
   }
@@ -72,7 +72,7 @@ class ObjectiveBounds {
   SumBounds bounds_;
   double z_score_;
   std::vector<TreatmentBox> boxes_;
-  std::vector<Interval> variances_;
+  std::vector<RealBounds> variances_;
 };
 
 }  // namespace
@@ -124,7 +124,7 @@ CutoffResult search_sum_cutoff(const Settings& settings, const CutoffSettings& c
   double threshold = accepts_empty ? 0 : std::numeric_limits<double>::lowest();
   visit_selections([&](uint32_t bin_count, const Totals& selection) {
     if (!accepts_sum_selection(settings, cutoff, scope, selection)) return;
-    const Interval objective = bounds.bound_objective(selection);
+    const RealBounds objective = bounds.bound_objective(selection);
     // The threshold comes from a selection with fewer rows, which wins a tie.
     if (objective.upper > threshold) upper_bounds[bin_count] = objective.upper;
     threshold = std::max(threshold, objective.lower);
