@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
-#include <functional>
 #include <utility>
 
 #include "common/error.h"
@@ -13,16 +11,8 @@ namespace exactsplit {
 namespace {
 
 template <typename Value>
-void write_values(const std::vector<Value>& values, ByteWriter& writer) {
-  writer.write_string({reinterpret_cast<const char*>(values.data()), std::span(values).size_bytes()});
-}
-
-template <typename Value>
-std::vector<Value> read_values(ByteReader& reader) {
-  const ByteView bytes = reader.read_string();
-  std::vector<Value> values(bytes.size() / sizeof(Value));
-  bytes.copy(reinterpret_cast<char*>(values.data()), std::span(values).size_bytes());
-  return values;
+std::span<const Value> read_values(ByteReader& reader, size_t count) {
+  return {reinterpret_cast<const Value*>(reader.read_raw(count * sizeof(Value)).data()), count};
 }
 
 // Finds the segments of ascending positions.
@@ -61,33 +51,33 @@ class SegmentFinder {
 
 }  // namespace
 
-size_t RowAmounts::get_memory_size() const {
-  return (nonzero_rows.capacity() + weights.capacity()) * sizeof(uint32_t) + amounts.capacity() * sizeof(int64_t);
-}
-
 size_t RowAmounts::find_nonzero_index(size_t row) const {
   return std::ranges::lower_bound(nonzero_rows, row) - nonzero_rows.begin();
 }
 
+// The header's 16 bytes put the string on the heap, where the arrays that follow are aligned.
 Bytes encode_row_amounts(const RowAmounts& amounts) {
-  ByteWriter writer;
-  write_values(amounts.nonzero_rows, writer);
-  write_values(amounts.amounts, writer);
-  write_values(amounts.weights, writer);
-  return writer.take_bytes();
+  const std::array<uint64_t, 2> header = {amounts.amounts.size(), amounts.weights.size()};
+  const std::array<std::span<const std::byte>, 4> parts = {
+      std::as_bytes(std::span(header)), std::as_bytes(amounts.amounts), std::as_bytes(amounts.nonzero_rows),
+      std::as_bytes(amounts.weights)};
+  Bytes encoded;
+  encoded.reserve(parts[0].size() + parts[1].size() + parts[2].size() + parts[3].size());
+  for (const auto part : parts) encoded.append(reinterpret_cast<const char*>(part.data()), part.size());
+  return encoded;
 }
 
-RowAmounts decode_row_amounts(ByteView encoded, size_t row_count) {
-  ByteReader reader(encoded);
-  RowAmounts result{read_values<uint32_t>(reader), read_values<int64_t>(reader), read_values<uint32_t>(reader)};
-  const std::vector<uint32_t>& rows = result.nonzero_rows;
-  if (rows.size() != result.amounts.size() || result.find_nonzero_index(row_count) != rows.size() ||
-      std::ranges::adjacent_find(rows, std::greater_equal()) != rows.end() ||
-      (!result.weights.empty() && result.weights.size() != row_count)) {
-    throw_internal("cannot decode amounts: {} indices, {} amounts and {} weights do not describe row_count={}",
-                   rows.size(), result.amounts.size(), result.weights.size(), row_count);
+RowAmounts decode_row_amounts(std::shared_ptr<const Bytes> encoded, size_t row_count) {
+  ByteReader reader(*encoded);
+  const auto nonzero_count = reader.read_fixed<uint64_t>();
+  const auto weight_count = reader.read_fixed<uint64_t>();
+  if (nonzero_count > row_count || (weight_count != 0 && weight_count != row_count)) {
+    throw_internal("cannot decode amounts: nonzero_count={} and weight_count={} do not suit row_count={}",
+                   nonzero_count, weight_count, row_count);
   }
-  return result;
+  const std::span<const int64_t> amounts = read_values<int64_t>(reader, nonzero_count);
+  return {read_values<uint32_t>(reader, nonzero_count), amounts, read_values<uint32_t>(reader, weight_count),
+          std::move(encoded)};
 }
 
 SummedRows::SummedRows(const RowSegments& segments, const RowAmounts& amounts)

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -13,11 +14,10 @@ namespace exactsplit {
 
 // The amounts y and weights w of a shard's rows. A filtered row has y = 0 and any weight.
 struct RowAmounts {
-  std::vector<uint32_t> nonzero_rows;  // The ascending indices of the rows whose y is not 0.
-  std::vector<int64_t> amounts;        // The y of each of those rows.
-  std::vector<uint32_t> weights;       // By row. Empty if all are 1.
-
-  [[nodiscard]] size_t get_memory_size() const;
+  std::span<const uint32_t> nonzero_rows;  // The ascending indices of the rows whose y is not 0.
+  std::span<const int64_t> amounts;        // The y of each of those rows.
+  std::span<const uint32_t> weights;       // By row. Empty if all are 1.
+  std::shared_ptr<const Bytes> owner;      // Of the spans, or null.
 
   // Calls visit(row, w, y) for the rows [begin, end).
   template <typename Visitor>
@@ -35,8 +35,8 @@ struct RowAmounts {
 };
 
 Bytes encode_row_amounts(const RowAmounts& amounts);
-// Throws kInternal unless `encoded` is from encode_row_amounts for `row_count` rows.
-RowAmounts decode_row_amounts(ByteView encoded, size_t row_count);
+// Copies nothing. Throws kInternal unless `encoded` has the sizes of encode_row_amounts for `row_count` rows.
+RowAmounts decode_row_amounts(std::shared_ptr<const Bytes> encoded, size_t row_count);
 
 // Those counted rows of a shard that add to a sum, ordered by segment: with weights all of them, and otherwise those
 // whose y is not 0. Build it once and sum every column with it. Immutable.

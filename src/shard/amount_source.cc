@@ -10,7 +10,6 @@
 #include "shard/amount_reader.h"
 #include "shard/chunked_read.h"
 #include "shard/row_classes.h"
-#include "step/member_exchange.h"
 
 namespace exactsplit {
 namespace {
@@ -18,10 +17,7 @@ namespace {
 constexpr std::string_view kAmountsType = "amounts";
 constexpr std::string_view kSummedRowsType = "summed_rows";
 
-// A sample has other rows than the job's source, and another prefix.
-ExchangeMethod get_method(const BinSource& source) { return {.name = source.get_state_prefix(kAmountsType).name}; }
-
-RowAmounts read_row_amounts(const BinSource& source, RowRange shard) {
+Bytes read_encoded_amounts(const BinSource& source, RowRange shard) {
   const JobContext& context = source.get_context();
   const Settings& settings = context.job->settings;
   const std::shared_ptr<const RowClasses> classes = get_row_classes(context, shard);
@@ -46,66 +42,58 @@ RowAmounts read_row_amounts(const BinSource& source, RowRange shard) {
     });
     first_offset += range.size();
   }
-  RowAmounts result;
+  // In counting order. The last element is scratch memory, so that the loop needs no branch.
   const size_t nonzero_count = amounts.size() - std::ranges::count(amounts, 0);
-  result.nonzero_rows.reserve(nonzero_count);
-  result.amounts.reserve(nonzero_count);
-  result.weights.reserve(weights.size());
-  const std::vector<uint32_t> offsets = source.list_row_offsets(shard);
-  for (uint32_t row = 0; row < offsets.size(); ++row) {
-    if (!weights.empty()) result.weights.push_back(weights[offsets[row]]);
-    if (amounts[offsets[row]] == 0) continue;
-    result.nonzero_rows.push_back(row);
-    result.amounts.push_back(amounts[offsets[row]]);
+  std::vector<uint32_t> nonzero_rows(nonzero_count + 1);
+  std::vector<int64_t> nonzero_amounts(nonzero_count + 1);
+  std::vector<uint32_t> offsets = source.list_row_offsets(shard);
+  for (uint32_t row = 0, index = 0; row < offsets.size(); ++row) {
+    nonzero_rows[index] = row;
+    nonzero_amounts[index] = amounts[offsets[row]];
+    index += nonzero_amounts[index] != 0 ? 1 : 0;
   }
-  return result;
-}
-
-template <typename Object>
-SizedObject<const Object> create_sized_object(Object object) {
-  const uint64_t size_bytes = object.get_memory_size();
-  return {std::make_shared<const Object>(std::move(object)), size_bytes};
-}
-
-// The handler takes no lock that a thread holds during this request, because only the shard's member serves it.
-std::shared_ptr<const RowAmounts> fetch_row_amounts(const BinSource& source, RowRange shard) {
-  MemberExchange& exchange = get_exchange(source.get_context());
-  if (!exchange.is_remote({shard})) return get_row_amounts(source, shard);
-  const auto fetch_or_read = [&] {
-    const std::optional<Bytes> reply = exchange.fetch_reply(get_method(source), {shard}, {});
-    return create_sized_object(reply ? decode_row_amounts(*reply, source.count_rows(shard))
-                                     : read_row_amounts(source, shard));
-  };
-  return source.get_context().cache->find_or_create_object<const RowAmounts>(source.get_state_key(kAmountsType, shard),
-                                                                             fetch_or_read);
+  offsets.resize(weights.size());
+  for (uint32_t& offset : offsets) offset = weights[offset];
+  return encode_row_amounts(
+      {std::span(nonzero_rows).first(nonzero_count), std::span(nonzero_amounts).first(nonzero_count), offsets});
 }
 
 }  // namespace
 
-std::shared_ptr<const RowAmounts> get_row_amounts(const BinSource& source, RowRange shard) {
-  return source.get_context().cache->find_or_create_object<const RowAmounts>(
-      source.get_state_key(kAmountsType, shard), [&] { return create_sized_object(read_row_amounts(source, shard)); });
+// It shares the cache entry of AmountSource's array.
+RowAmounts get_row_amounts(const BinSource& source, RowRange shard) {
+  const auto read_amounts = [&]() -> SizedObject<const Bytes> {
+    const auto encoded = std::make_shared<const Bytes>(read_encoded_amounts(source, shard));
+    return {encoded, encoded->capacity()};
+  };
+  return decode_row_amounts(source.get_context().cache->find_or_create_object<const Bytes>(
+                                source.get_state_key(kAmountsType, shard), read_amounts),
+                            source.count_rows(shard));
 }
 
 AmountSource::AmountSource(const BinSource& source) : source_(source) {
   if (!source.get_context().job->settings.sums) return;
-  registration_ = get_exchange(source.get_context())
-                      .register_handler(get_method(source), [&source](RowRange shard, ByteView /*argument*/) {
-                        return encode_row_amounts(*get_row_amounts(source, shard));
-                      });
+  encoded_amounts_.emplace(source, std::string(kAmountsType),
+                           [&source](RowRange shard) { return read_encoded_amounts(source, shard); });
+}
+
+void AmountSource::prefetch_amounts(RowRange shard) const {
+  if (encoded_amounts_) encoded_amounts_->prefetch_array(shard);
 }
 
 AmountSource::~AmountSource() {
-  if (!source_.get_context().job->settings.sums) return;
+  if (!encoded_amounts_) return;
   source_.get_context().cache->erase_entries_with_prefix(source_.get_state_prefix(kSummedRowsType));
 }
 
 std::shared_ptr<const SummedRows> AmountSource::get_summed_rows(RowRange shard, const RowSegments& segments,
                                                                 std::span<const uint32_t> node_indices,
                                                                 bool is_shared) const {
-  if (!source_.get_context().job->settings.sums) return nullptr;
-  const auto create_rows = [&] {
-    return create_sized_object(SummedRows(segments, *fetch_row_amounts(source_, shard)));
+  if (!encoded_amounts_) return nullptr;
+  const auto create_rows = [&]() -> SizedObject<const SummedRows> {
+    const auto rows = std::make_shared<const SummedRows>(
+        segments, decode_row_amounts(encoded_amounts_->get_array(shard), source_.count_rows(shard)));
+    return {rows, rows->get_memory_size()};
   };
   if (!is_shared) return create_rows().object;
   CacheKey key = source_.get_state_key(kSummedRowsType, shard);

@@ -138,7 +138,7 @@ class ColumnSums::Anchors {
   // From the reads until the anchors are complete.
   std::vector<std::optional<BinColumn>> columns_;
   std::shared_ptr<const RowClasses> classes_;
-  std::shared_ptr<const RowAmounts> amounts_;  // Null in a job without sums.
+  std::optional<RowAmounts> amounts_;  // Absent in a job without sums.
   std::vector<uint8_t> strata_;
 };
 

@@ -199,6 +199,7 @@ class NodeCounter::Builder final : public PartialBuilder {
     }
     const std::shared_ptr<const RowSegments> segments = owner_.get_segments(shard, nodes_);
     block_fetcher_.receive_blocks();
+    if (!is_last) owner_.amounts_.prefetch_amounts(next_shard);
     accumulator_->set_summed_rows(
         owner_.amounts_.get_summed_rows(shard, *segments, nodes_.node_indices, nodes_.is_shared));
     std::optional<Bytes> partial;

@@ -20,7 +20,7 @@ void append_node_sums(const BinSource& source, RowRange shard, size_t node_count
   const size_t treatment_count = source.get_context().job->settings.get_treatment_count();
   const std::shared_ptr<const RowClasses> classes = source.get_classes(shard);
   SumVector sums(node_count * treatment_count);
-  get_row_amounts(source, shard)->visit_rows(0, classes->size(), [&](size_t row, int64_t weight, int64_t amount) {
+  get_row_amounts(source, shard).visit_rows(0, classes->size(), [&](size_t row, int64_t weight, int64_t amount) {
     if ((*classes)[row] == kFilteredRowClass) return;
     const size_t node_index = node_count == 1 ? 0 : get_node(row);
     sums[node_index * treatment_count + get_class_treatment((*classes)[row])].add_row(weight, amount);
