@@ -4,6 +4,7 @@ import contextlib
 import socket
 import struct
 import threading
+from collections.abc import Callable
 from dataclasses import dataclass
 
 FRAME_PREFIX = struct.Struct("<4sII12x")  # See src/net/peer/frame.cc.
@@ -22,6 +23,8 @@ RELEASE = 100
 EXCHANGE_PREFIX = b"\0X"
 EXCHANGE_METHOD = 98
 EXCHANGE_KIND = 99
+EXCHANGE_REQUEST = 0
+EXCHANGE_REPLY = 1
 
 
 def read_varint(stream):
@@ -53,6 +56,19 @@ class Frame:
     prefix: bytearray
     header: bytearray
     payload: bytearray
+    send_bytes: Callable  # Writes to the frame's connection.
+
+    def defer(self):
+        """Lets later frames pass this one. Returns a function that delivers it."""
+        content = self.prefix + self.header + self.payload
+        for part in (self.prefix, self.header, self.payload):
+            part.clear()
+        return lambda: self.send_bytes(content)
+
+    def is_exchange(self, kind, method):
+        """`method` is a part of the method's name."""
+        fields = self.parse_header()
+        return fields.get(EXCHANGE_KIND) == kind and method in fields[EXCHANGE_METHOD]
 
     def parse_header(self):
         """Returns the protobuf fields by number. The value of a length-delimited field is its length."""
@@ -70,7 +86,7 @@ class Frame:
         return fields
 
     def get_body_field(self):
-        return max(self.parse_header().keys() - {RELEASE})
+        return max(self.parse_header().keys() - {RELEASE}, default=None)
 
     def get_epoch(self):
         return self.parse_header().get(EPOCH, 0)
@@ -96,13 +112,19 @@ def forward_bytes(source, destination):
 def forward_frames(receiver, intercept_frame, source, destination):
     """Passes each frame after the hello to `intercept_frame`, which may block, change it, or raise OSError."""
     sender = None
+    lock = threading.Lock()
+
+    def send_bytes(content):
+        with lock:
+            destination.sendall(content)
+
     for prefix, header, payload in read_frames(source):
         if sender:
-            intercept_frame(Frame(sender, receiver, prefix, header, payload))
+            intercept_frame(Frame(sender, receiver, prefix, header, payload, send_bytes))
         else:
             hello = iter(header[8:])  # The sender's address follows its incarnation.
             sender = read_bytes(hello, read_varint(hello)).decode()
-        destination.sendall(prefix + header + payload)
+        send_bytes(prefix + header + payload)
 
 
 def start_thread(target, *arguments):

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import pyarrow.fs
 from fault_cluster import PORTS, PUBLIC_HOST, FaultCluster
 from faults import intercept_frames
-from proxy import START, STEAL_REQUEST, run_proxy
+from proxy import EXCHANGE_REPLY, run_proxy
 from s3_servers import ACCESS_KEY, BUCKET, run_minio
 from stalled_member import is_grant, run_until_grant, submit_stealable_job
 from support.program import wait_until
@@ -35,29 +35,24 @@ def test_steals_rows_of_shared_files(tmp_path, stealable_jobs, file_faults):
 
 
 def test_steals_generated_rows(tmp_path, grid_case):
-    """A member learns of the pass only after another holder has finished its own tasks and asked for more."""
+    """A holder gets its first anchors only after it has given tasks of the pass to one that has finished its own."""
     with FaultCluster(tmp_path, "proxy", failure_timeout="30s") as cluster:
-        root, thief, _, victim = sorted(cluster.add_nodes(4), key=lambda node: node.address)
-        request_event, delivery_event = threading.Event(), threading.Event()
+        root, _, _, victim = sorted(cluster.add_nodes(4), key=lambda node: node.address)
+        deliveries, grants = [], []
 
-        def delay_pass(frame):
-            if frame.receiver != victim.address:
-                return
-            if frame.get_body_field() == START:
-                begins = rf"step_index={frame.get_step_index()} begins: phase=([^,]+),"
-                wait_until(lambda: re.search(begins, root.read_log()))
-                if re.search(begins, root.read_log())[1] == "level 0":
-                    delivery_event.wait()
-            elif frame.sender == thief.address and request_event.is_set():
-                delivery_event.set()  # The proxy has forwarded the request.
-            elif frame.get_body_field() == STEAL_REQUEST and "phase=level 0" in thief.read_log():
-                request_event.set()
+        def delay_anchors(frame):
+            if frame.sender == victim.address and deliveries and is_grant(frame):
+                grants.append(frame)
+            elif frame.receiver == victim.address and frame.is_exchange(EXCHANGE_REPLY, "anchors") and not deliveries:
+                deliveries.append(frame.defer())
 
-        frames = []
-        with intercept_frames(cluster, delay_pass), intercept_frames(cluster, frames.append):
-            cluster.wait_for_outcome(cluster.submit_job(grid_case))
+        with intercept_frames(cluster, delay_anchors):
+            job = cluster.submit_job(grid_case)
+            wait_until(lambda: grants)
+            deliveries[0]()
+            cluster.wait_for_outcome(job)
         step_index = int(re.search(r"step_index=(\d+) begins: phase=level 0", root.read_log())[1])
-        assert any(f.sender == victim.address and f.get_step_index() == step_index and is_grant(f) for f in frames)
+        assert grants[0].get_step_index() == step_index
 
 
 def test_steals_rows_of_local_replicas(tmp_path, stealable_jobs, stealable_directory, file_faults):

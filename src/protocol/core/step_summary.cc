@@ -35,6 +35,7 @@ wire::StepSummary summarize_step(const google::protobuf::RepeatedPtrField<wire::
     summary.set_bytes_sent(summary.bytes_sent() + member.bytes_sent());
     summary.set_block_bytes_read(summary.block_bytes_read() + member.block_bytes_read());
     summary.set_block_bytes_written(summary.block_bytes_written() + member.block_bytes_written());
+    summary.set_block_bytes_sent(summary.block_bytes_sent() + member.block_bytes_sent());
     summary.set_input_bytes_read(summary.input_bytes_read() + member.input_bytes_read());
     summary.set_input_request_count(summary.input_request_count() + member.input_request_count());
     summary.set_peak_memory_bytes(std::max(summary.peak_memory_bytes(), member.peak_memory_bytes()));

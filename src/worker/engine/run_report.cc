@@ -77,6 +77,7 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
   uint64_t input_request_count = 0;
   uint64_t block_bytes_read = 0;
   uint64_t block_bytes_written = 0;
+  uint64_t block_bytes_sent = 0;
   uint64_t peak_memory_bytes = 0;
   for (const auto& [address, worker] : workers_) {
     bytes_sent += worker.bytes_sent();
@@ -84,6 +85,7 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
     input_request_count += worker.input_request_count();
     block_bytes_read += worker.block_bytes_read();
     block_bytes_written += worker.block_bytes_written();
+    block_bytes_sent += worker.block_bytes_sent();
     peak_memory_bytes = std::max(peak_memory_bytes, worker.peak_memory_bytes());
     workers.push_back({{"address", address},
                        {"row_count", row_counts[address]},
@@ -95,6 +97,7 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
                        {"input_request_count", worker.input_request_count()},
                        {"block_bytes_read", worker.block_bytes_read()},
                        {"block_bytes_written", worker.block_bytes_written()},
+                       {"block_bytes_sent", worker.block_bytes_sent()},
                        {"input_wait_seconds", worker.input_wait_seconds()},
                        {"task_seconds", worker.task_seconds()},
                        {"stolen_task_seconds", worker.stolen_task_seconds()},
@@ -109,6 +112,7 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
           {"input_request_count", std::max(input_request_count, last_summary_.input_request_count())},
           {"block_bytes_read", std::max(block_bytes_read, last_summary_.block_bytes_read())},
           {"block_bytes_written", std::max(block_bytes_written, last_summary_.block_bytes_written())},
+          {"block_bytes_sent", std::max(block_bytes_sent, last_summary_.block_bytes_sent())},
           {"peak_memory_bytes", std::max(peak_memory_bytes, last_summary_.peak_memory_bytes())},
           {"phases", phases},
           {"plans", plans_},

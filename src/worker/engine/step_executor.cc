@@ -136,6 +136,7 @@ void StepExecutor::record_task_times() {
 void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
   statistics.set_bytes_sent(statistics.bytes_sent() + exchange_.get_sent_bytes(TrafficKind::kRowState) +
                             exchange_.get_sent_bytes(TrafficKind::kBlocks));
+  statistics.set_block_bytes_sent(exchange_.get_sent_bytes(TrafficKind::kBlocks));
   statistics.set_task_seconds(task_seconds_);
   statistics.set_input_wait_seconds(input_wait_seconds_);
   statistics.set_stolen_task_seconds(stolen_task_seconds_);
