@@ -24,11 +24,19 @@ BlockTransfer::BlockTransfer(const BinSource& source, std::string_view type, std
   registration_ = exchange_.register_handler(method_, std::bind_front(&BlockTransfer::serve_blocks, this));
 }
 
-bool BlockTransfer::needs_transfer(RowRange shard) {
+bool BlockTransfer::needs_transfer(RowRange shard) const {
   if (!exchange_.is_remote({shard})) return false;
-  const std::scoped_lock lock(readable_rows_mutex_);
-  if (!readable_rows_) readable_rows_ = source_.get_context().dataset->find_readable_rows();
-  return !RangeSet(shard).compute_difference(*readable_rows_).empty();
+  const JobContext& context = source_.get_context();
+  const auto readable_rows = context.cache->find_or_create_object<const RangeSet>(
+      {"readable_rows", CacheScope::kJob}, [&]() -> SizedObject<const RangeSet> {
+        const auto rows = std::make_shared<const RangeSet>(context.dataset->find_readable_rows());
+        return {rows, std::span(rows->get_ranges()).size_bytes()};
+      });
+  return !RangeSet(shard).compute_difference(*readable_rows).empty();
+}
+
+ColumnReads BlockTransfer::list_reads(RowRange shard, ColumnSpan columns) const {
+  return needs_transfer(shard) ? ColumnReads() : source_.list_reads(shard, columns);
 }
 
 RequestTarget BlockTransfer::select_target(RowRange shard, uint32_t column_group) {

@@ -4,7 +4,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +22,10 @@ class BlockTransfer {
   BlockTransfer(const BinSource& source, std::string_view type, std::vector<const ManifestColumn*> columns);
 
   // Returns whether `shard` is another member's, and this worker cannot read it.
-  [[nodiscard]] bool needs_transfer(RowRange shard);
+  [[nodiscard]] bool needs_transfer(RowRange shard) const;
+
+  // Like BinSource::list_reads, but without those of a shard that needs a transfer.
+  [[nodiscard]] ColumnReads list_reads(RowRange shard, ColumnSpan columns) const;
 
  private:
   friend class BlockFetcher;
@@ -38,8 +40,6 @@ class BlockTransfer {
   MemberExchange& exchange_;
   std::vector<const ManifestColumn*> columns_;  // In name order.
   ExchangeMethod method_;
-  std::mutex readable_rows_mutex_;
-  std::optional<RangeSet> readable_rows_;
   std::mutex holders_mutex_;
   std::map<uint32_t, uint32_t> declined_holder_counts_;  // By column group.
   std::shared_ptr<void> registration_;

@@ -40,6 +40,11 @@ class NodeCounter {
   [[nodiscard]] std::unique_ptr<PartialBuilder> create_builder(ColumnSpan columns, ColumnSpan next_columns,
                                                                NodeBatch nodes, const ColumnSums* column_sums) const;
 
+  // Returns the reads of the input that a builder of `columns` makes for `shard`.
+  [[nodiscard]] ColumnReads list_reads(RowRange shard, ColumnSpan columns) const {
+    return block_transfer_.list_reads(shard, columns);
+  }
+
  private:
   class Builder;
 

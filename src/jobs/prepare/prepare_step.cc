@@ -187,7 +187,7 @@ class PrepareStep final : public Step {
   }
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
-    return source_.list_reads(shard, tiles_.at(tile_index).columns);
+    return transfer_.list_reads(shard, tiles_.at(tile_index).columns);
   }
 
   Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {

@@ -72,7 +72,7 @@ std::unique_ptr<PartialBuilder> HistogramStep::create_builder(const TileTask& ta
 }
 
 ColumnReads HistogramStep::list_reads(uint32_t tile_index, RowRange shard) const {
-  return input_.source.list_reads(shard, get_columns({tile_index}));
+  return counter_.list_reads(shard, get_columns({tile_index}));
 }
 
 bool HistogramStep::has_column_sums(const TileTask& task) const {
