@@ -119,7 +119,7 @@ def test_job_waits_for_larger_holder_if_all_holders_of_file_list_are_too_small(d
     start_worker_without_directory(deployment, file_directories[0].parent)
     large_limit, deployment.memory_limit = deployment.memory_limit, "64MiB"
     holders = [deployment.start_worker() for _ in range(2)]
-    job_path = holders[0].submit_job(create_file_job(file_directories[:4]))
+    job_path = holders[0].submit_job(create_file_job(file_directories[:8]))
     time.sleep(5)
     deployment.memory_limit = large_limit
     assert deployment.start_worker().wait_for_outcome(job_path)["state"] == "succeeded"
@@ -130,7 +130,7 @@ def test_job_of_small_holder_is_refused_if_no_larger_holder_starts(deployment, f
     start_worker_without_directory(deployment, file_directories[0].parent, *options)
     deployment.memory_limit = "64MiB"
     holders = [deployment.start_worker(*options) for _ in range(2)]
-    job = create_file_job(file_directories[:4])
+    job = create_file_job(file_directories[:8])
     status = holders[0].wait_for_outcome(holders[0].submit_job(job))
     assert status["state"] == "refused", status
     assert "its files may need" in status["error"]
@@ -140,7 +140,7 @@ def test_job_of_small_holder_is_refused_if_no_larger_holder_starts(deployment, f
 
 
 def test_worker_without_path_tries_all_holders_of_large_file_list(deployment, file_directories):
-    job = create_file_job(file_directories[:4])
+    job = create_file_job(file_directories[:8])
     worker = start_worker_without_directory(deployment, file_directories[0].parent)
     deployment.memory_limit = "64MiB"
     for _ in range(5):

@@ -1,5 +1,7 @@
 #include "input/inspection/duplicate_files.h"
 
+#include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -44,7 +46,12 @@ class PartitionParser {
  private:
   static Inventory create_inventory(const std::vector<InputFile>& files, uint32_t reader_version) {
     Inventory inventory{.reader_version = reader_version};
-    for (const InputFile& file : files) inventory.files.push_back({.uri = file.uri});
+    for (const InputFile& file : files) {
+      // Only directories have values.
+      const std::string_view directory = std::string_view(file.uri).substr(0, file.uri.rfind('/') + 1);
+      if (inventory.files.empty() || inventory.files.back().uri != directory)
+        inventory.files.push_back({.uri = std::string(directory)});
+    }
     return inventory;
   }
 
@@ -123,6 +130,25 @@ std::string create_key(const InputFile& file, const Partitions& partitions) {
   return key.take_bytes();
 }
 
+// Returns, in their order, the files with shared rows that have the size, row count and checksum of another one.
+std::vector<const InputFile*> list_similar_files(const std::vector<InputFile>& files) {
+  using Key = std::array<uint64_t, 3>;
+  const auto get_key = [](const InputFile& file) {
+    return Key{file.partial_checksum, file.size_bytes, file.row_count};
+  };
+  std::vector<Key> keys;
+  for (const InputFile& file : files) {
+    if (has_shared_rows(file)) keys.push_back(get_key(file));
+  }
+  std::ranges::sort(keys);
+  std::vector<const InputFile*> similar_files;
+  for (const InputFile& file : files) {
+    if (has_shared_rows(file) && std::ranges::equal_range(keys, get_key(file)).size() > 1)
+      similar_files.push_back(&file);
+  }
+  return similar_files;
+}
+
 // Leaves the candidates that share their key, sorted by key.
 void remove_unique_candidates(std::vector<Candidate>& candidates) {
   std::map<std::string, size_t> counts_by_key;
@@ -136,13 +162,15 @@ void remove_unique_candidates(std::vector<Candidate>& candidates) {
 void check_no_duplicates(const InputStorage& storage, const std::vector<InputFile>& files, uint32_t reader_version,
                          TaskRunner& task_runner) {
   if (!reader_rules::kDuplicateFiles.applies_to(reader_version)) return;
+  const std::vector<const InputFile*> similar_files = list_similar_files(files);
+  if (similar_files.empty() && std::ranges::none_of(files, is_local_uri, &InputFile::uri)) return;
   const PartitionParser parser(files, reader_version);
   if (reader_rules::kDuplicateSpellings.applies_to(reader_version))
     check_no_shared_copies(storage, files, parser, task_runner);
   std::vector<Candidate> candidates;
-  for (const InputFile& file : files) {
-    if (has_shared_rows(file)) candidates.push_back({&file, create_key(file, parser.parse_partitions(file))});
-  }
+  candidates.reserve(similar_files.size());
+  for (const InputFile* file : similar_files)
+    candidates.push_back({file, create_key(*file, parser.parse_partitions(*file))});
   remove_unique_candidates(candidates);
   IoTaskRunner().run_parallel(candidates.size(), [&](size_t index) {
     auto& [file, key] = candidates[index];

@@ -1,5 +1,7 @@
 #include "input/inspection/table_inventory.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <map>
@@ -180,6 +182,26 @@ void check_listed_files(const InputStorage& storage, const std::string& root, Ta
   check_coexistence(storage, root, snapshot, files, history_memory);
 }
 
+// Like weakly_canonical, but resolves the directory of consecutive files once.
+class PathResolver {
+ public:
+  std::string resolve_path(const std::string& path) {
+    std::error_code error;
+    const size_t name_offset = path.rfind('/') + 1;
+    if (std::string_view(path).substr(0, name_offset) != directory_) {
+      directory_ = path.substr(0, name_offset);
+      is_canonical_ = (std::filesystem::weakly_canonical(directory_, error) / "").native() == directory_;
+    }
+    struct stat status{};
+    if (is_canonical_ && ::lstat(path.c_str(), &status) == 0 && !S_ISLNK(status.st_mode)) return path;
+    return std::filesystem::weakly_canonical(path, error);
+  }
+
+ private:
+  std::string directory_;
+  bool is_canonical_ = false;
+};
+
 // An access policy need not cover the directories above the input.
 std::optional<TableFormat> find_visible_table_format(const InputStorage& storage, const std::string& directory) {
   try {
@@ -240,11 +262,11 @@ void check_table_file_list(const InputStorage& storage, std::span<const InputFil
   std::unordered_set<std::string> paths;
   for (const std::string& path : input.paths) paths.insert(normalize_spelling(path));
   std::map<std::string, std::vector<const InputFile*>> files_by_ancestor;
+  PathResolver path_resolver;
   for (const InputFile& file : files) {
     const bool is_remote = file.uri.starts_with(kS3Scheme);
     if (file.csv || file.row_count == 0 || !(is_remote || file.uri.starts_with('/'))) continue;
-    std::error_code error;
-    const std::string uri = is_remote ? file.uri : std::filesystem::weakly_canonical(file.uri, error).native();
+    const std::string uri = is_remote ? file.uri : path_resolver.resolve_path(file.uri);
     if (uri == file.uri && !paths.contains(normalize_spelling(uri))) continue;
     for (size_t end = uri.find('/', is_remote ? kS3Scheme.size() : 1); end != std::string::npos;
          end = uri.find('/', end + 1))

@@ -4,16 +4,18 @@
 #include <thread>
 
 #include "cache/memory_limit.h"
+#include "input/inventory/file_entry.h"
 
 namespace exactsplit {
 namespace {
 
-// Each file has several copies of its inventory entry, a JSON object, a reader and cache entries.
-constexpr uint64_t kBytesPerFile = 3072;
-constexpr uint64_t kTextCopyCount = 8;
+// While an inventory is built, each file has its entry, its listed status and encoded copies. In a job, it has its
+// entry, the copy that pruning makes, and the state of its readers.
+constexpr uint64_t kBytesPerFile = 1536;
+constexpr uint64_t kTextCopyCount = 4;
 // The process's memory covers one list of this size, and each job's list of the second size.
-constexpr uint64_t kAlwaysFittingBytes = 8 * kMebibyte;
-constexpr uint64_t kUnreservedBytes = uint64_t{64} << 10;
+constexpr uint64_t kAlwaysFittingBytes = 4 * kMebibyte;
+constexpr uint64_t kUnreservedBytes = uint64_t{32} << 10;
 constexpr std::chrono::milliseconds kRetryInterval{20};
 
 }  // namespace
@@ -33,15 +35,12 @@ uint64_t estimate_file_list_memory(std::span<const InputFile> files) {
 uint64_t estimate_encoded_file_list_memory(ByteView encoded_files) {
   // Exceeds the size of a typical entry without its URI, so that a list that was built can also be decoded.
   constexpr uint64_t kEntryBytes = 256;
-  constexpr std::string_view kKey = R"("uri":)";
-  uint64_t file_count = 0;
-  for (size_t index = encoded_files.find(kKey); index != ByteView::npos; index = encoded_files.find(kKey, index + 1))
-    ++file_count;
-  return kTextCopyCount * encoded_files.size() + file_count * (kBytesPerFile - kTextCopyCount * kEntryBytes);
+  return kTextCopyCount * encoded_files.size() +
+         count_file_entries(encoded_files) * (kBytesPerFile - kTextCopyCount * kEntryBytes);
 }
 
 uint64_t compute_file_list_state_bytes(uint64_t peak_bytes) {
-  return (std::max(peak_bytes, kAlwaysFittingBytes) - kAlwaysFittingBytes) / 2;
+  return std::max(peak_bytes, kAlwaysFittingBytes) - kAlwaysFittingBytes;
 }
 
 bool can_hold_file_list(uint64_t cache_bytes, uint64_t peak_bytes) {

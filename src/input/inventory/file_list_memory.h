@@ -14,6 +14,9 @@
 
 namespace exactsplit {
 
+// The entries that workers report to each other are JSON values, and take this times the following estimates.
+inline constexpr uint64_t kReportedFileMemoryFactor = 2;
+
 // These return the peak memory of building or decoding an inventory: for one file, for several, and for encoded ones.
 uint64_t estimate_file_memory(std::string_view uri);
 uint64_t estimate_table_file_memory(std::string_view uri, const DeletedRows& deleted_rows);

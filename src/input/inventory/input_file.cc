@@ -2,10 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "common/canonical_json.h"
 #include "common/error.h"
 #include "common/hash.h"
 #include "input/inventory/csv_limits.h"
+#include "input/inventory/file_entry.h"
 #include "input/inventory/table_encoding.h"
 #include "model/json_field.h"
 
@@ -62,7 +62,11 @@ void to_json(nlohmann::json& document, const InputFile& file) {
   if (file.lacks_partition_columns) document["lacks_partition_columns"] = true;
 }
 
-std::string compute_file_identity(const InputFile& file) { return compute_sha256(encode_canonical_json(file)); }
+std::string compute_file_identity(const InputFile& file) {
+  Bytes entry;
+  append_file_entry(file, entry);
+  return compute_sha256(entry);
+}
 
 void from_json(const nlohmann::json& document, InputFile& file) {
   const JsonField root(document, "inventory entry");

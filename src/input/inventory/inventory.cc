@@ -7,11 +7,13 @@
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
+#include "input/inventory/file_entry.h"
 #include "input/inventory/path_index.h"
 #include "input/inventory/table_encoding.h"
 #include "input/paths/file_uri.h"
 #include "input/paths/staged_partitions.h"
 #include "model/json_field.h"
+#include "model/json_stream.h"
 #include "model/reader_rules.h"
 
 namespace exactsplit {
@@ -98,7 +100,8 @@ Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input
                              std::optional<TableDescription> table) {
   check_staged_files_reached_once(files, input);
   for (InputFile& file : files) file.partial_checksum = 0;
-  std::ranges::sort(files, {}, [](const InputFile& file) { return std::tie(file.uri, file.version); });
+  const auto get_key = [](const InputFile& file) { return std::tie(file.uri, file.version); };
+  if (!std::ranges::is_sorted(files, {}, get_key)) std::ranges::sort(files, {}, get_key);
   remove_replicas(files);
   check_distinct_contents(files);
   Inventory inventory{.files = std::move(files),
@@ -133,22 +136,48 @@ void check_expected_row_count(const Inventory& inventory, std::optional<uint64_t
   }
 }
 
+// A JSON value of all files would take ten times the memory of its encoding.
 Bytes encode_inventory(const Inventory& inventory) {
-  nlohmann::json document = {
-      {"format", inventory.reader_version}, {"row_count", inventory.row_count}, {"files", inventory.files}};
-  if (!inventory.column_order.empty()) document["column_order"] = inventory.column_order;
-  if (inventory.selection) document["selection"] = encode_selection(*inventory.selection);
-  if (inventory.table) document["table"] = encode_table_description(*inventory.table);
-  return encode_canonical_json(document);
+  constexpr size_t kTypicalEntryBytes = 64;  // Beside the URI and the version.
+  nlohmann::json later_members = {{"format", inventory.reader_version}, {"row_count", inventory.row_count}};
+  if (inventory.selection) later_members["selection"] = encode_selection(*inventory.selection);
+  if (inventory.table) later_members["table"] = encode_table_description(*inventory.table);
+  const Bytes suffix = "]," + encode_canonical_json(later_members).substr(1);
+  Bytes bytes = inventory.column_order.empty()
+                    ? "{"
+                    : R"({"column_order":)" + encode_canonical_json(inventory.column_order) + ',';
+  bytes += R"("files":[)";
+  size_t size_bytes = bytes.size() + suffix.size();
+  for (const InputFile& file : inventory.files)
+    size_bytes += kTypicalEntryBytes + file.uri.size() + file.version.size();
+  bytes.reserve(size_bytes);
+  for (const InputFile& file : inventory.files) {
+    if (&file != inventory.files.data()) bytes += ',';
+    append_file_entry(file, bytes);
+  }
+  bytes += suffix;
+  return bytes;
 }
 
 Inventory decode_inventory(ByteView bytes) {
-  const nlohmann::json document = parse_strict_json(bytes, "inventory");
+  std::vector<InputFile> files;
+  constexpr size_t kMinEntryBytes = 48;
+  files.reserve(std::min(count_file_entries(bytes), bytes.size() / kMinEntryBytes));
+  // A later format, which is named after the files, may have other entries.
+  std::exception_ptr file_error;
+  const auto add_file = [&](const nlohmann::json& entry) {
+    try {
+      if (!file_error) files.push_back(entry);
+    } catch (const Error&) {
+      file_error = std::current_exception();
+    }
+  };
+  const nlohmann::json document = parse_strict_json(bytes, "inventory", {"files", add_file});
   const JsonField root(document, "inventory");
   const uint64_t format = root.get_member("format").get_integer(1);
   if (format > kLatestReaderVersion) root.check_format(kLatestReaderVersion);
-  std::vector<InputFile> files;
-  for (const JsonField& file : root.get_member("files").list_elements()) files.push_back(file.get_json());
+  if (file_error) std::rethrow_exception(file_error);
+  for (const JsonField& scalar : root.get_member("files").list_elements()) scalar.throw_unexpected("an object");
   std::vector<std::string> column_order;
   if (const auto names = root.find_member("column_order")) {
     for (const JsonField& name : names->list_elements()) column_order.push_back(name.get_string());

@@ -19,7 +19,7 @@ FileCollector::FileCollector(uint32_t reader_version, FileListMemory* memory, ui
       memory_divisor_(memory_divisor) {}
 
 void FileCollector::add_file(const std::string& uri, const std::string& identity) {
-  file_bytes_ += estimate_file_memory(uri);
+  file_bytes_ += estimate_file_memory(uri) * (is_local_uri(uri) ? kReportedFileMemoryFactor : 1);
   is_only_counting_ = is_only_counting_ || !memory_.try_reserve(file_bytes_ / memory_divisor_);
   if (is_only_counting_) return used_directories_.clear();
   const auto [entry, is_new] = uris_by_identity_.emplace(identity, uri);

@@ -38,7 +38,7 @@ double estimate_data_bytes(const wire::JobSummary& job, size_t worker_count) {
 
 // The file list shrinks to half of its peak before the first step.
 uint64_t estimate_admitted_state_bytes(const wire::JobSummary& job, uint64_t max_state_bytes) {
-  return std::max(job.file_list_bytes(), job.file_list_bytes() / 2 + max_state_bytes);
+  return job.file_list_bytes() + max_state_bytes;
 }
 
 // Returns the part of a long job's `state_bytes` beyond its file list and bin edges. That is a bound for its categories

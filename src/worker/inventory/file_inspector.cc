@@ -76,8 +76,10 @@ std::vector<InputFile> pin_listed_files(const InputStorage& storage, const Inspe
     uris.push_back(uri);
   }
   std::ranges::sort(uris);
-  std::ranges::move(inspect_with_peers(storage, pool, job_document, input.csv, uris, statuses, task_runner),
-                    std::back_inserter(files));
+  std::vector<InputFile> own_files =
+      inspect_with_peers(storage, pool, job_document, input.csv, uris, statuses, task_runner);
+  if (files.empty()) return own_files;
+  std::ranges::move(own_files, std::back_inserter(files));
   std::ranges::sort(files, {}, &InputFile::uri);
   return files;
 }

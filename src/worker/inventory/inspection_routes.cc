@@ -32,8 +32,9 @@ JobInput list_compared_paths(ByteView encoded_listing) {
 
 InspectedFiles inspect_requested_files(const InspectFilesRequest& request, const InputStorage& storage,
                                        FileListMemory& memory) {
-  memory.reserve_bytes(
-      std::transform_reduce(request.uris.begin(), request.uris.end(), uint64_t{0}, std::plus(), estimate_file_memory));
+  memory.reserve_bytes(kReportedFileMemoryFactor * std::transform_reduce(request.uris.begin(), request.uris.end(),
+                                                                         uint64_t{0}, std::plus(),
+                                                                         estimate_file_memory));
   std::vector<std::string> uris;
   ListedStatuses statuses;
   for (size_t index = 0; index < request.uris.size(); ++index) {

@@ -225,8 +225,8 @@ std::shared_ptr<const Inventory> InventoryService::load_inventory(const std::str
   const std::string key = get_inventory_key(digest);
   // With an upstream worker, the job's admission has checked the size.
   if (!upstream) {
-    constexpr uint64_t kMinBytesPerStoredByte = 8;
-    constexpr uint64_t kMaxBytesPerStoredByte = 40;
+    constexpr uint64_t kMinBytesPerStoredByte = 4;
+    constexpr uint64_t kMaxBytesPerStoredByte = 20;
     const uint64_t stored_bytes = get_content_object_size(store_, key).value_or(0);
     memory.reserve_bytes(kMinBytesPerStoredByte * stored_bytes, kMaxBytesPerStoredByte * stored_bytes);
   }

@@ -44,7 +44,8 @@ uint64_t estimate_collected_memory(const std::vector<InputFile>& files) {
   std::unordered_set<std::string_view> uris;
   uint64_t size_bytes = 0;
   for (const InputFile& file : files)
-    size_bytes += estimate_file_memory(file.uri) / (uris.insert(file.uri).second ? 1 : kEntriesPerFile);
+    size_bytes += kReportedFileMemoryFactor * estimate_file_memory(file.uri) /
+                  (uris.insert(file.uri).second ? 1 : kEntriesPerFile);
   return size_bytes;
 }
 
@@ -122,7 +123,7 @@ class LocalFileCollector {
     task_runner_.run_parallel(workers_.size(), [&](size_t index) {
       HeldFiles held = ask_worker(index, encoded_request);
       const std::scoped_lock lock(mutex_);
-      const uint64_t added_bytes = estimate_file_list_memory(held.inspected.files);
+      const uint64_t added_bytes = kReportedFileMemoryFactor * estimate_file_list_memory(held.inspected.files);
       if (omitted_bytes != 0) {
         omitted_bytes += added_bytes;
         return;

@@ -1,5 +1,7 @@
 #include <nlohmann/json.hpp>
 
+#include "common/canonical_json.h"
+#include "input/inventory/file_entry.h"
 #include "input/listing/file_listing.h"
 #include "input/synthetic/synthetic_loans.h"
 #include "unit/input/input_fixture.h"
@@ -137,6 +139,22 @@ TEST_F(DatasetTest, KeepsIdentityOfLocalFileUntilItChanges) {
   EXPECT_EQ(compute_file_identity(decode_inventory(encode_inventory(pin_input())).files.back()), identity);
   write_file("b", encode_x("[3]"));
   EXPECT_NE(compute_file_identity(pin_input().files.back()), identity);
+}
+
+TEST(FileEntryTest, EqualsCanonicalJsonForEveryAsciiCharacterAndMember) {
+  std::vector<InputFile> files = {{.uri = "/\u00e9", .version = "1", .row_count = 1},
+                                  {.uri = "/a", .version = "1"},
+                                  {.uri = "/a", .version = "1", .row_count = 1, .lacks_partition_columns = true}};
+  for (int code = 0; code < 128; ++code) {
+    const std::string text(1, static_cast<char>(code));
+    files.push_back({.uri = text, .version = "1", .size_bytes = 7, .row_count = 2});
+    files.push_back({.uri = "/a", .version = text, .size_bytes = 7, .row_count = 2});
+  }
+  for (const InputFile& file : files) {
+    Bytes entry;
+    append_file_entry(file, entry);
+    EXPECT_EQ(entry, encode_canonical_json(file));
+  }
 }
 
 TEST_F(DatasetTest, ReadsS3ObjectsAndRefusesAReplacedOne) {
