@@ -21,6 +21,16 @@ bool fits_in_memory(const ShapeInput& input, uint32_t width) {
   return width == 1 || row_count * kStateBytesPerRow <= input.capacity.cache_bytes() / kCacheBytesPerStateByte;
 }
 
+// Returns the time of a member's threads in which the cluster may send its requests to S3. Each member of a row group
+// requests each Parquet row group once for each part of its cells that fits in its prefetch memory.
+double estimate_request_time(const ShapeInput& input, WarmShape shape, double member_cell_count, double group_count) {
+  constexpr double kCacheBytesPerPrefetchedCell = 40;
+  const double part_count = member_cell_count * kCacheBytesPerPrefetchedCell /
+                            std::max(1.0, static_cast<double>(input.capacity.cache_bytes()));
+  const double request_count = shape.width * std::max(1.0, std::min(part_count, group_count / shape.width));
+  return 1e9 * input.job.request_seconds() * request_count * (1 - shape.cell_fraction) * input.capacity.thread_count();
+}
+
 // Returns the CPU time of the member with the most column groups.
 double estimate_time(const ShapeInput& input, WarmShape shape) {
   double column_count = 0;
@@ -35,8 +45,9 @@ double estimate_time(const ShapeInput& input, WarmShape shape) {
   // The holders of a single row group own their tiles, which they still encode and decode.
   const double table_time = table_bytes * kTableByteTime * (shape.width >= input.member_count ? 0.5 : 1);
   const double column_time = cell_count * std::lerp(kColdCellTime, kWarmCellTime, shape.cell_fraction) + table_time;
-  if (shape.width == 1) return column_time;
-  return column_time * std::ceil(group_count / shape.width) / group_count +
+  const double request_time = estimate_request_time(input, shape, member_rows * column_count, group_count);
+  if (shape.width == 1) return column_time + request_time;
+  return column_time * std::ceil(group_count / shape.width) / group_count + request_time +
          member_rows * (shape.width - 1) * kSharedRowTime + kExchangeTime * input.capacity.thread_count();
 }
 

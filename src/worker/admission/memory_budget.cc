@@ -36,7 +36,6 @@ double estimate_data_bytes(const wire::JobSummary& job, size_t worker_count) {
          (kBytesPerBin + (job.cites_manifest() ? 0 : sizeof(float)));
 }
 
-// The file list shrinks to half of its peak before the first step.
 uint64_t estimate_admitted_state_bytes(const wire::JobSummary& job, uint64_t max_state_bytes) {
   return job.file_list_bytes() + max_state_bytes;
 }

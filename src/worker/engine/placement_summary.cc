@@ -9,6 +9,7 @@
 #include "model/job.h"
 #include "step/placement_parameters.h"
 #include "step/program_traits.h"
+#include "store/request_quota.h"
 #include "worker/job_store/job_store.h"
 
 namespace exactsplit {
@@ -18,6 +19,13 @@ namespace {
 constexpr double kTableBytesPerCounter = 0.27;
 // Deeper nodes have too few rows to fill their histograms.
 constexpr uint32_t kMaxCountedDepth = 10;
+
+double estimate_request_seconds(const Inventory& inventory) {
+  constexpr uint64_t kRowGroupBytes = uint64_t{128} << 20;  // The default of parquet-java.
+  uint64_t row_group_count = 0;
+  for (const InputFile& file : inventory.files) row_group_count += 1 + file.size_bytes / kRowGroupBytes;
+  return static_cast<double>(row_group_count) / get_configured_request_rate();
+}
 
 }  // namespace
 
@@ -40,6 +48,7 @@ void summarize_columns(const JobRecord& record, const Job& job, const Dataset& d
   const uint64_t leaf_count = uint64_t{1} << (std::clamp(depth, 1U, kMaxCountedDepth) - 1);
   const uint64_t counter_count = job.columns.size() * job.max_bins * leaf_count * job.settings.get_class_count();
   summary.set_table_bytes(static_cast<uint64_t>(kTableBytesPerCounter * static_cast<double>(counter_count)));
+  if (dataset.is_remote()) summary.set_request_seconds(estimate_request_seconds(dataset.get_inventory()));
   summary.set_moves_blocks(traits.moves_blocks);
   summary.set_keeps_blocks(true);
 }
