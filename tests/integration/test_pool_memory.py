@@ -149,7 +149,7 @@ def test_worker_without_path_tries_all_holders_of_large_file_list(deployment, fi
     deployment.memory_limit = f"{parse_sufficient_limit(error)}MiB"
     deployment.start_worker()
     for _ in range(5):  # The holders reply in any order.
-        assert get_row_count(worker, submit_listed_job(deployment, worker, job)) == 8000
+        assert get_row_count(worker, submit_listed_job(deployment, worker, job)) == 16_000
 
 
 @pytest.mark.parametrize("cited_object", ["inventory", "manifest"])
