@@ -136,7 +136,7 @@ def test_job_of_small_holder_is_refused_if_no_larger_holder_starts(deployment, f
     assert "its files may need" in status["error"]
     deployment.memory_limit = f"{parse_sufficient_limit(status['error'])}MiB"
     deployment.start_worker(*options)
-    assert get_row_count(holders[0], holders[0].submit_job(job)) == 8000
+    assert get_row_count(holders[0], holders[0].submit_job(job)) == 16_000
 
 
 def test_worker_without_path_tries_all_holders_of_large_file_list(deployment, file_directories):
