@@ -416,7 +416,7 @@ ColumnGroupSet BlockStore::get_column_groups(ByteView stripe, ByteView group_siz
   const std::vector<uint32_t> counts = index_.count_column_groups(stripe_hash);
   for (size_t group = 0; group < counts.size(); ++group) {
     const uint8_t size = group < group_sizes.size() ? group_sizes[group] : 0;
-    if (counts[group] != 0) groups[group] = 2 * counts[group] > size;
+    if (counts[group] != 0) groups[group] = 2 * counts[group] >= size;
   }
   return groups;
 }

@@ -79,7 +79,7 @@ class BlockStore final : private DiskSharer {
   void wait_for_writes(std::chrono::nanoseconds timeout);
 
   // Returns the groups of which the worker has any block with this BlockKey::stripe: on disk, or recently in memory. A
-  // hint for placement, without I/O or any effect on eviction. A group on disk needs blocks for most of its columns,
+  // hint for placement, without I/O or any effect on eviction. A group on disk needs blocks for half of its columns,
   // whose number is its byte of `group_sizes`.
   [[nodiscard]] ColumnGroupSet get_column_groups(ByteView stripe, ByteView group_sizes = {}) const;
   [[nodiscard]] bool has_column_groups() const;  // Of any stripe.

@@ -104,6 +104,16 @@ TEST(GridTest, ApproachesAPreparedSearchWhenOneIsRepeated) {
   EXPECT_LT(seconds, 1.1 * measure_job(prepared));
 }
 
+TEST(GridTest, LeavesAStolenTileWithTheThiefThatHasBuiltItsBlocks) {
+  SimulationOptions options = create_options(10);
+  options.job.step_count = 4;
+  SimulatedCluster cluster(options);
+  cluster.workers[5]->host_slowdown = 2;
+  measure_job(cluster);
+  EXPECT_GT(cluster.stolen_task_count, 40);
+  EXPECT_LT(get_built_fraction(cluster), 1.02);
+}
+
 TEST(GridTest, FindsBlocksAtNewAddresses) {
   SimulationOptions options = prepare_blocks(create_options(72));
   SimulatedCluster original(options);

@@ -223,7 +223,8 @@ std::vector<StoredStripe> SimulatedWorker::list_stored_stripes(const RangeSet& r
     std::map<uint32_t, uint32_t> counts;
     for (const auto& [group, stored_rows] : disk)
       counts[group % job.column_group_count] += stored_rows.contains(*bound - 1) ? 1 : 0;
-    for (const auto& [group, count] : counts) groups[group] = 2 * count > job.group_count / job.column_group_count;
+    for (const auto& [group, count] : counts)
+      groups[group] = count != 0 && 2 * count >= job.group_count / job.column_group_count;
     const RangeSet pieces = rows.compute_intersection(RangeSet({*std::prev(bound), *bound}));
     for (const Range piece : pieces.get_ranges()) stripes.push_back({piece, groups});
   }

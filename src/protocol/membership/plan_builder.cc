@@ -37,14 +37,22 @@ void clear_placement(wire::Plan& plan) {
   plan.clear_shard_rows();
 }
 
-// The rows of the worker's latest job are exact, but they do not outlast a restart. Those of its blocks include each
-// stripe that it shares with other workers.
-RangeSet find_cached_rows(const PlanRequest& request, const wire::PollReply& reply) {
-  constexpr size_t kMinStripesPerWorker = 4;
+// Workers that share a stripe each report all of its rows.
+bool are_block_rows_disjoint(std::span<const PlanCandidate> candidates) {
+  RangeSet all_rows;
+  uint64_t row_count = 0;
+  for (const PlanCandidate& candidate : candidates) {
+    const RangeSet rows = decode_range_set(candidate.reply.blocks().rows());
+    all_rows.insert(rows);
+    row_count += rows.size();
+  }
+  return row_count <= all_rows.size() / 4 * 5;
+}
+
+// The rows of the worker's latest job are exact, but they do not outlast a restart.
+RangeSet find_cached_rows(const wire::PollReply& reply, bool uses_block_rows) {
   RangeSet latest_rows = decode_range_set(reply.cached_rows());
-  if (request.stripe_bounds && request.stripe_bounds->size() < kMinStripesPerWorker * request.candidates.size())
-    return latest_rows;
-  RangeSet block_rows = decode_range_set(reply.blocks().rows());
+  RangeSet block_rows = uses_block_rows ? decode_range_set(reply.blocks().rows()) : RangeSet();
   return 2 * latest_rows.compute_intersection(block_rows).size() >= block_rows.size() ? latest_rows : block_rows;
 }
 
@@ -173,7 +181,7 @@ class PlanBuilder {
     const PlanCandidate& member = *grid_.slots[own_slot];
     RowHolder holder{.weight = std::max<double>(1, member.reply.capacity().thread_count()),
                      .readable_rows = decode_range_set(member.reply.readable_rows()),
-                     .cached_rows = find_cached_rows(request_, member.reply)};
+                     .cached_rows = find_cached_rows(member.reply, uses_block_rows_)};
     // Even a few rows would cost a slow member a table for each tile.
     if (is_slow(member)) {
       holder.weight = std::numeric_limits<float>::epsilon();
@@ -377,6 +385,7 @@ class PlanBuilder {
   const Plan* previous_;
   Grid grid_;
   bool has_fast_member_;
+  bool uses_block_rows_ = are_block_rows_disjoint(request_.candidates);
   RangeSet fast_readable_rows_;
   wire::Plan plan_;
   size_t joined_count_ = 0;

@@ -178,6 +178,17 @@ Grid place_row_groups(const std::vector<Cluster>& clusters, uint32_t width, uint
   return grid;
 }
 
+// Rows are dealt out in slot order, so restarted workers get the same parts of the stripes that they share.
+std::vector<const PlanCandidate*> sort_by_block_rows(std::vector<const PlanCandidate*> members) {
+  const auto is_restarted = [](const PlanCandidate* member) {
+    return member->reply.cached_rows().ranges().empty() && !member->reply.blocks().rows().ranges().empty();
+  };
+  if (!std::ranges::all_of(members, is_restarted)) return members;
+  std::ranges::stable_sort(
+      members, {}, [](const PlanCandidate* member) { return decode_range(member->reply.blocks().rows().ranges(0)); });
+  return members;
+}
+
 Grid create_grid(const PlanRequest& request, std::vector<const PlanCandidate*> members) {
   // The members of a plan by rows have the state of their own rows only.
   const Plan* previous = request.previous.get();
@@ -198,7 +209,7 @@ Grid create_grid(const PlanRequest& request, std::vector<const PlanCandidate*> m
     clusters.assign((members.size() + shape.width - 1) / shape.width, {});
     if (shape.width > 1) add_to_smallest_clusters(std::move(holders), clusters);
   }
-  if (shape.width == 1) return {std::move(members)};
+  if (shape.width == 1) return {previous == nullptr ? sort_by_block_rows(std::move(members)) : std::move(members)};
   return place_row_groups(clusters, shape.width, request.radix);
 }
 

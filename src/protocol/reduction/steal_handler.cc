@@ -115,6 +115,7 @@ void StealHandler::handle_request(Slot thief, const wire::StealRequest& request)
   wire::StealReply& reply = *message.mutable_steal_reply();
   reply.set_request_id(request.request_id());
   for (const CountingTask& task : tasks) {
+    tasks_.record_theft(task, thief, /*is_thief=*/false);
     wire::StealReply::Task& encoded = *reply.add_tasks();
     encoded.set_position(task.position);
     *encoded.mutable_rows() = encode_range_set(task.rows);

@@ -11,7 +11,7 @@ uint64_t PartialSums::count_bytes() const {
 }
 
 StepSchedule::StepSchedule(StepToken step_token, const StepLayout& layout, const wire::Start& start,
-                           PeerLinks& peer_links, ActionQueue& action_queue, const MemberResources& member_resources)
+                           PeerLinks& peer_links, ActionQueue& action_queue, MemberResources& member_resources)
     : token(step_token),
       links(peer_links),
       actions(action_queue),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -15,6 +16,9 @@ struct MemberResources {
   uint64_t max_shard_rows = 0;
   uint32_t thread_count = 1;
   ColumnGroupSet stored_groups;  // As in the current PreparedStep.
+  // By TileLayout::get_group_key: whether this member counts such tiles over its row group, whoever their holder is. A
+  // thief has built their blocks, so it keeps them for the rest of the epoch.
+  std::map<uint64_t, bool> moved_tiles;
 };
 
 // An unfinished tile. Its position among a step's unfinished tiles is the same on all members of an epoch.
@@ -31,11 +35,11 @@ struct PartialSums {
   [[nodiscard]] uint64_t count_bytes() const;
 };
 
-// What the parts of a TileReducer share. Constant for one step in one epoch.
+// What the parts of a TileReducer share. Constant for one step in one epoch, except for resources.moved_tiles.
 struct StepSchedule {
   // `start` lists the tiles to skip and the retained groups. The other references must outlive the schedule.
   StepSchedule(StepToken step_token, const StepLayout& layout, const wire::Start& start, PeerLinks& peer_links,
-               ActionQueue& action_queue, const MemberResources& member_resources);
+               ActionQueue& action_queue, MemberResources& member_resources);
 
   [[nodiscard]] std::optional<size_t> find_position(uint32_t tile_index) const;
   [[nodiscard]] const TreeLinks& get_links(size_t position) const;
@@ -54,7 +58,7 @@ struct StepSchedule {
   StepToken token;
   PeerLinks& links;
   ActionQueue& actions;
-  const MemberResources& resources;
+  MemberResources& resources;
   std::vector<ScheduledTile> tiles;  // By position.
   GridRow grid_row;
   double shard_setup_cost = 0;

@@ -116,8 +116,10 @@ void TaskStealer::handle_reply(const wire::StealReply& reply) {
     if (!prepared_rows_.contains(shard.begin())) idle_seconds_ = 0;
     prepared_rows_.insert(shards.back());
   }
-  for (const wire::StealReply::Task& task : reply.tasks()) {
-    tasks_.start_stolen_task({task.position(), decode_range_set(task.rows())}, shards);
+  for (const wire::StealReply::Task& encoded : reply.tasks()) {
+    const CountingTask task{encoded.position(), decode_range_set(encoded.rows())};
+    tasks_.record_theft(task, request.victim, /*is_thief=*/true);
+    tasks_.start_stolen_task(task, shards);
   }
 }
 

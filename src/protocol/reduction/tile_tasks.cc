@@ -39,18 +39,38 @@ TileTasks::TileTasks(const StepSchedule& schedule) : schedule_(schedule) {
   AnnounceTiles announcement{.shards = get_shards()};
   for (size_t position = 0; position < schedule.tiles.size(); ++position) {
     max_result_bytes_ = std::max(max_result_bytes_, estimate_result_size(position));
-    const std::optional<Slot> holder =
-        plan.get_row_groups().find_counting_member(slot, schedule.tiles[position].layout);
-    if (holder && *holder != slot) continue;
+    const TileLayout& tile = schedule.tiles[position].layout;
+    ++tile_counts_[tile.get_group_key()];
+    const std::optional<bool> is_holder = is_held(tile);
+    if (is_holder == false) continue;
+    if (is_holder && schedule.resources.moved_tiles.contains(tile.get_group_key())) moved_positions_.insert(position);
     CountingTask task{position,
-                      holder ? schedule.grid_row.get_row_group_input() : schedule.grid_row.get_member_rows(slot),
-                      holder.has_value()};
+                      is_holder ? schedule.grid_row.get_row_group_input() : schedule.grid_row.get_member_rows(slot),
+                      is_holder.has_value()};
     if (task.rows.empty()) continue;
     announcement.tile_indices.push_back(schedule.tiles[position].task.tile_index);
     if (task.is_shared) announcement.shared_tiles.insert(announcement.tile_indices.back());
     queue_.push_back(std::move(task));
   }
   schedule.actions.emplace_back(std::move(announcement));
+}
+
+std::optional<bool> TileTasks::is_held(const TileLayout& tile) const {
+  const Slot slot = schedule_.links.get_slot();
+  const std::optional<Slot> holder = schedule_.links.get_plan().get_row_groups().find_counting_member(slot, tile);
+  if (!holder) return std::nullopt;
+  const auto moved = schedule_.resources.moved_tiles.find(tile.get_group_key());
+  return moved != schedule_.resources.moved_tiles.end() && tile.is_stealable ? moved->second : *holder == slot;
+}
+
+// Several tiles with one key could go to different thieves.
+void TileTasks::record_theft(const CountingTask& task, Slot peer, bool is_thief) {
+  const TileLayout& tile = schedule_.tiles.at(task.position).layout;
+  if (schedule_.links.get_plan().get_content().job().keeps_blocks() && is_held(tile).has_value() &&
+      schedule_.grid_row.is_in_row_group(peer) && task.rows == schedule_.grid_row.get_row_group_input() &&
+      tile_counts_.at(tile.get_group_key()) == 1) {
+    schedule_.resources.moved_tiles[tile.get_group_key()] = is_thief;
+  }
 }
 
 size_t TileTasks::get_next_position() const { return queue_.empty() ? schedule_.tiles.size() : queue_[0].position; }
@@ -153,6 +173,7 @@ double TileTasks::estimate_cost(const CountingTask& task, const ColumnGroupSet& 
 }
 
 double TileTasks::estimate_own_cost(const CountingTask& task) const {
+  if (moved_positions_.contains(task.position)) return estimate_cost(task, ~ColumnGroupSet());
   const bool is_in_row_group = schedule_.grid_row.get_row_group_input().contains(task.rows.get_ranges().front().begin);
   return estimate_cost(task, is_in_row_group ? schedule_.resources.stored_groups : ColumnGroupSet());
 }

@@ -53,6 +53,9 @@ class TileTasks {
   // Removes the rows of each of `tasks`, which are in order, from the queue.
   void remove_tasks(std::span<const CountingTask> tasks);
 
+  // Both the victim and the thief call it for each stolen task, and reach the same conclusion before the step can end.
+  void record_theft(const CountingTask& task, Slot peer, bool is_thief);
+
   // Ends a running task. Its caller charges the result's memory.
   PartialSums finish_task(TileComputed result);
   // Charges a result to the window, and returns the function that releases it.
@@ -69,6 +72,8 @@ class TileTasks {
   [[nodiscard]] Seconds estimate_row_duration() const;
 
  private:
+  // Returns whether this member counts the tile over its row group, or nothing if each member counts its own rows.
+  [[nodiscard]] std::optional<bool> is_held(const TileLayout& tile) const;
   void start_task(const CountingTask& task, std::span<const RowRange> shards, bool is_stolen);
   [[nodiscard]] uint64_t estimate_result_size(size_t position) const;
   [[nodiscard]] bool has_charge() const { return has_running_task() || charged_result_count_ != 0; }
@@ -76,8 +81,10 @@ class TileTasks {
   const StepSchedule& schedule_;
   std::optional<std::vector<RowRange>> shared_shards_;  // Absent in a row group of one.
   std::deque<CountingTask> queue_;
-  uint64_t max_result_bytes_ = 1;  // Of any tile, as estimated.
-  uint64_t charged_bytes_ = 0;     // Includes estimates for the running tasks.
+  std::map<uint64_t, uint32_t> tile_counts_;  // By group key.
+  std::set<size_t> moved_positions_;          // This member has stolen such a tile in an earlier step.
+  uint64_t max_result_bytes_ = 1;             // Of any tile, as estimated.
+  uint64_t charged_bytes_ = 0;                // Includes estimates for the running tasks.
   size_t charged_result_count_ = 0;
   std::multiset<size_t> running_positions_;
   double running_cost_ = 0;

@@ -19,7 +19,7 @@ void summarize_columns(const JobRecord& record, const Job& job, const Dataset& d
 // Returns the first row of each stripe.
 std::shared_ptr<const std::vector<uint64_t>> list_stripe_bounds(const Dataset& dataset);
 
-// Returns the stripes that overlap `rows`, with the column groups of which `blocks` has any part in most of the job's
+// Returns the stripes that overlap `rows`, with the column groups of which `blocks` has any part in half of the job's
 // columns.
 std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Dataset& dataset,
                                               const wire::JobSummary& job, const RangeSet& rows);
