@@ -4,7 +4,7 @@
 
 namespace exactsplit {
 
-// Returns the steps and costs of a guessed job at full size: seven steps of 0.3 s, and a pass of 30 s in teams.
+// Returns the steps and costs of a guessed job at full size: seven steps of 0.3 s, and a pass of 30 s in row groups.
 SimulationOptions create_guessed_job_options(size_t machine_count = 25);
 
 // From now on, each machine's speed changes by up to 3.5x every few seconds.

@@ -82,7 +82,9 @@ bool is_warm_shape_best(const ShapeInput& input, WarmShape warm) {
   const uint32_t cold_width = choose_cold_width(input);
   if (input.job.requested_row_group_width() != 0) return warm.width == cold_width;
   if (!fits_in_memory(input, warm.width)) return false;
-  if (!input.job.moves_blocks()) return estimate_time(input, warm) <= estimate_time(input, {cold_width});
+  // The round trips alone do not justify a second copy of the blocks.
+  const double tolerance = warm.width > 1 && cold_width == 1 ? kExchangeTime * input.capacity.thread_count() : 0;
+  if (!input.job.moves_blocks()) return estimate_time(input, warm) <= estimate_time(input, {cold_width}) + tolerance;
   // Moving all blocks must make later jobs this much faster.
   constexpr double kMinSpeedup = 1.2;
   return estimate_time(input, {warm.width, 1}) <= kMinSpeedup * estimate_time(input, {cold_width, 1});
