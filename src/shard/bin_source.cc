@@ -356,7 +356,9 @@ SharedBuffer BinSource::extract_block(const ShardPieces& shard, size_t index, co
                                       const PieceBlock& found) const {
   const Piece& piece = shard.pieces[index];
   const RangeSet& unverified_rows = found.block.get_description().unverified_rows;
-  if (found.rows == piece.rows && unverified_rows.empty()) return found.block.get_content();
+  const bool has_same_filter =
+      found.block.get_description().rules_checksum == blocks_.describe_block(nullptr, {}).rules_checksum;
+  if (found.rows == piece.rows && (unverified_rows.empty() || has_same_filter)) return found.block.get_content();
   BlockWriter writer(cache_, piece.rows.size(), column.column->get_bin_count());
   if (!has_counted_rows(context_, shard.shard, piece))
     return std::make_shared<Buffer>(

@@ -56,7 +56,8 @@ class PendingReply {
 class MemberExchange {
  public:
   // Returns the reply, or nothing to decline. It is called concurrently, and only while this member runs the step of
-  // the request. An exception counts as the failure of a task on the shard.
+  // the request. An exception counts as the failure of a task on the shard, except that kUnavailable declines a request
+  // about another member's shard.
   using Handler = std::function<std::optional<Bytes>(RowRange shard, ByteView argument)>;
 
   virtual ~MemberExchange() = default;

@@ -94,5 +94,6 @@ def test_prepare_moves_blocks_and_a_repeated_search_needs_no_anchors(workers, jo
     other_policy, other_details, report = run_job(workers[0], job, WORKER_COUNT)
     assert (other_policy, other_details["data_fingerprint"]) == (policy, details["data_fingerprint"])
     assert first_report["block_bytes_sent"] == report["block_bytes_sent"] == 0
-    anchor_bytes = 2 * ROW_COUNT * (WORKER_COUNT - 1)
-    assert first_report["bytes_sent"] - report["bytes_sent"] > 0.9 * anchor_bytes
+    # The anchors of two holders. Of the few column groups, another may have none.
+    anchor_bytes = 2 * 2 * ROW_COUNT * (WORKER_COUNT - 1) / WORKER_COUNT
+    assert first_report["bytes_sent"] - report["bytes_sent"] > anchor_bytes

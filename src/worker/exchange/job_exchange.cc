@@ -142,7 +142,15 @@ void JobExchange::begin_step(uint64_t generation, const StepIdentity& step, Memb
 }
 
 std::shared_ptr<void> JobExchange::register_handler(const ExchangeMethod& method, const Handler& handler) {
-  server_.add_handler(method, handler);
+  server_.add_handler(method, [this, handler](RowRange shard, ByteView argument) -> std::optional<Bytes> {
+    try {
+      return handler(shard, argument);
+    } catch (const Error& error) {
+      // A holder need not be able to read the rows, for example after it has found a block corrupt.
+      if (error.get_kind() == ErrorKind::kUnavailable && is_remote({shard})) return std::nullopt;
+      throw;
+    }
+  });
   return {this, [name = method.name](JobExchange* exchange) { exchange->server_.remove_handler(name); }};
 }
 

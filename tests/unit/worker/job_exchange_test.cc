@@ -149,6 +149,17 @@ TEST_F(JobExchangeTest, StopsWaitingSoonAfterAHandlerOrAConnectionFails) {
   EXPECT_LT(JobExchange::Clock::now() - start_time, reply_timeout_);
 }
 
+TEST_F(JobExchangeTest, DeclinesIfAHolderCannotReadAnotherMembersRows) {
+  JobExchange& exchange = start_member(0);
+  start_member(1, [](RowRange shard, ByteView) -> std::optional<Bytes> {
+    if (shard.begin != 1) throw_unavailable("cannot read");
+    return "own";
+  });
+  exchange.begin_step(exchange.end_step(), {1, 0}, [](const RequestTarget&) { return WorkerIdentity{2}; });
+  EXPECT_EQ(exchange.fetch_reply(kLeafMethod, get_target(2), ""), std::nullopt);
+  EXPECT_EQ(exchange.fetch_reply(kLeafMethod, get_target(1), ""), "own");
+}
+
 TEST_F(JobExchangeTest, StartsNoHandlerWhileItsUnsentRepliesExceedTheLimit) {
   holds_charges_ = true;
   std::atomic<size_t> call_count = 0;
