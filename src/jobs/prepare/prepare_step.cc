@@ -122,6 +122,7 @@ class PrepareBuilder final : public PartialBuilder {
     if (uploads_.valid()) uploads_.get();
     std::erase_if(objects, [&](const auto& object) {
       std::vector<BlockKey> keys;
+      keys.reserve(object.second.size());
       for (const RecordedBlock* block : object.second) keys.push_back(block->key);
       return archive_->contains_object(keys);
     });

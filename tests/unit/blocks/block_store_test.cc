@@ -264,9 +264,9 @@ TEST_P(BlockStoreTest, RemovesFreeDirectoryAfterSevenIdleDaysOrWithoutItsStore) 
 
 TEST_P(BlockStoreTest, ReturnsExactBytesUnderConcurrentJobsAndDrops) {
   TestWorker worker(options_);
-  std::vector<std::jthread> threads;
-  for (size_t index = 0; index < 4; ++index) {
-    threads.emplace_back([&, index] {
+  std::vector<std::jthread> threads(4);
+  for (size_t index = 0; index < threads.size(); ++index) {
+    threads[index] = std::jthread([&, index] {
       for (size_t round = 0; round < 12; ++round) {
         std::ignore = TestJob(worker).scan_blocks(std::to_string((index + round / 2) % 3), kCapacity / 2);
         if (round == 3 * index) worker.store.drop_inputs(std::nullopt);
