@@ -6,6 +6,7 @@ import shutil
 import exactsplit
 import pyarrow.parquet
 import pytest
+from deployment import Deployment, replace_input
 from s3_servers import BUCKET, run_s3_cluster
 from support.jobs import generate_job
 from support.program import Cluster, read_json, read_line, run_command
@@ -137,6 +138,31 @@ def test_grid_keeps_about_one_copy_after_freezing(tmp_path, job_path):
         cluster.stop_workers()
         cluster.start_workers()
         assert search_on_cluster(job_path, cluster) < 0.1
+
+
+def test_shuffles_blocks_of_local_files_once(tmp_path, job_path):
+    expected_policy = run_command("run", job_path, "--threads", 2, "--store", tmp_path / "other").stdout
+    job = replace_input(json.loads(job_path.read_text()), paths=["local://data"], expected_row_count=4 * FILE_ROW_COUNT)
+    options = []
+    for path in sorted(job_path.parent.glob("data/*")):
+        (tmp_path / path.stem / "data").mkdir(parents=True)
+        path.rename(tmp_path / path.stem / "data" / path.name)
+        options.append(["--data-directory", tmp_path / path.stem, "--cache-directory", tmp_path / "cache"])
+    with Deployment(tmp_path) as deployment:
+        workers = [deployment.start_worker(*worker_options) for worker_options in options]
+        job = replace_input(job, inventory=workers[0].request_document("/v1/inventories", {"job": job})["digest"])
+        job_path.write_text(json.dumps(job))
+        arguments = ["--cluster", workers[0].address, "--workers", 4, "--credentials", deployment.credentials_path]
+        summary = prepare_job(job_path, *arguments)
+        assert summary["bytes_sent"] > 0.5 * summary["size_bytes"]
+        (listed,) = read_json("prepared", "list", *arguments[:2], *arguments[4:])["inputs"]
+        assert listed["size_bytes"] < 1.5 * summary["size_bytes"]
+        assert [worker.stop_process() for worker in workers] == [0] * 4
+        arguments[1] = [deployment.start_worker(*worker_options) for worker_options in reversed(options)][0].address
+        repetition = prepare_job(job_path, *arguments)
+        assert (repetition["new_bytes"], repetition["bytes_sent"] < 0.05 * summary["size_bytes"]) == (0, True)
+        assert run_command("run", job_path, *arguments, "--report", tmp_path / "report.json").stdout == expected_policy
+        assert json.loads((tmp_path / "report.json").read_text())["input_bytes_read"] < 0.3 * summary["size_bytes"]
 
 
 def test_new_workers_fetch_blocks_from_s3(tmp_path, job_path):
