@@ -56,6 +56,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 ## Memory and caches
 
 - [The worker cache](worker-cache.md)
+- [The block store, `prepare` and blocks in shared storage](block-store.md)
 - [Bins that do not fit in memory](bin-overflow.md)
 - [Reusing bins after files or workers change](cache-affinity.md)
 - [Holding the memory limit with large histograms](memory-limit.md)

@@ -229,6 +229,10 @@ void JobBlocks::wait_for_writes() {
   if (implementation_->store != nullptr) implementation_->store->wait_for_writes(kPreparationWriteTimeout);
 }
 
+bool JobBlocks::is_shared_with_later_workers() const {
+  return implementation_->store != nullptr && implementation_->store->is_temporary();
+}
+
 BlockCounters JobBlocks::get_counters() const { return {implementation_->read_bytes, implementation_->written_bytes}; }
 
 }  // namespace exactsplit

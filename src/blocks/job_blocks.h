@@ -83,6 +83,9 @@ class JobBlocks {
   // Returns once the blocks that were inserted so far are written, or after a timeout.
   void wait_for_writes();
 
+  // Returns whether later workers will read this one's blocks beside their own, so that a second copy has no use.
+  [[nodiscard]] bool is_shared_with_later_workers() const;
+
   [[nodiscard]] BlockCounters get_counters() const;
 
  private:

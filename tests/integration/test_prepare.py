@@ -35,6 +35,13 @@ def job_path(tmp_path, template_path):
     return path
 
 
+@pytest.fixture
+def grid_disk_limit(monkeypatch):
+    """Makes four workers one row group. Returns a limit with room for their first copies, but not for two."""
+    monkeypatch.setenv("EXACTSPLIT_PARAMETERS", '{"row_group_width": 4}')
+    return "16MiB"
+
+
 def create_cluster(directory, worker_count=2, *options):
     common_options = ("--threads", 2, "--memory-limit", "512MiB", "--cache-directory", directory / "cache")
     return Cluster(directory / "cluster", worker_count, common_options + options)
@@ -129,18 +136,16 @@ def test_reports_blocks_without_room_and_obeys_disk_limit(tmp_path, job_path):
         assert 0.3 < search_on_cluster(job_path, cluster) < 0.95
 
 
-def test_grid_keeps_about_one_copy_after_freezing(tmp_path, job_path):
-    with create_cluster(tmp_path, 4) as cluster:
+def test_frozen_columns_leave_room_for_holders(tmp_path, job_path, grid_disk_limit):
+    with create_cluster(tmp_path, 4, "--disk-limit", grid_disk_limit) as cluster:
         summary = prepare_job(job_path, *get_arguments(cluster))
-        (listed,) = read_json("prepared", "list", *cluster.arguments)["inputs"]
         assert summary["unstored_bytes"] == 0
-        assert summary["size_bytes"] <= listed["size_bytes"] < 1.5 * summary["size_bytes"]
         cluster.stop_workers()
         cluster.start_workers()
         assert search_on_cluster(job_path, cluster) < 0.1
 
 
-def test_shuffles_blocks_of_local_files_once(tmp_path, job_path):
+def test_shuffles_blocks_of_local_files_once(tmp_path, job_path, grid_disk_limit):
     expected_policy = run_command("run", job_path, "--threads", 2, "--store", tmp_path / "other").stdout
     job = replace_input(json.loads(job_path.read_text()), paths=["local://data"], expected_row_count=4 * FILE_ROW_COUNT)
     options = []
@@ -148,6 +153,7 @@ def test_shuffles_blocks_of_local_files_once(tmp_path, job_path):
         (tmp_path / path.stem / "data").mkdir(parents=True)
         path.rename(tmp_path / path.stem / "data" / path.name)
         options.append(["--data-directory", tmp_path / path.stem, "--cache-directory", tmp_path / "cache"])
+        options[-1] += ["--disk-limit", grid_disk_limit]
     with Deployment(tmp_path) as deployment:
         workers = [deployment.start_worker(*worker_options) for worker_options in options]
         job = replace_input(job, inventory=workers[0].request_document("/v1/inventories", {"job": job})["digest"])
@@ -155,8 +161,7 @@ def test_shuffles_blocks_of_local_files_once(tmp_path, job_path):
         arguments = ["--cluster", workers[0].address, "--workers", 4, "--credentials", deployment.credentials_path]
         summary = prepare_job(job_path, *arguments)
         assert summary["bytes_sent"] > 0.5 * summary["size_bytes"]
-        (listed,) = read_json("prepared", "list", *arguments[:2], *arguments[4:])["inputs"]
-        assert listed["size_bytes"] < 1.5 * summary["size_bytes"]
+        assert summary["unstored_bytes"] == 0
         assert [worker.stop_process() for worker in workers] == [0] * 4
         arguments[1] = [deployment.start_worker(*worker_options) for worker_options in reversed(options)][0].address
         repetition = prepare_job(job_path, *arguments)

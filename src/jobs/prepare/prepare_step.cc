@@ -57,6 +57,10 @@ std::vector<PrepareTile> plan_prepare_tiles(const JobContext& context, ColumnSpa
   return tiles;
 }
 
+bool is_tile_skipped(const BinSource& source, const PrepareTile& tile) {
+  return tile.layout.is_second_copy && source.get_context().blocks->is_shared_with_later_workers();
+}
+
 void run_uploads(const std::string& uri, const Volume& volume, const std::vector<std::function<void()>>& uploads) {
   if (!is_uri(uri) && is_volume_missing(volume, uri)) {
     throw_unavailable("cannot write to {}: this worker has no volume mounted at {}", quote_text(uri),
@@ -79,6 +83,8 @@ class PrepareBuilder final : public PartialBuilder {
         archive_uri_(archive_uri) {}
 
   std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) override {
+    has_shards_ = true;
+    if (is_tile_skipped(source_, tile_)) return std::nullopt;
     for (const ManifestColumn* column : tile_.columns) source_.prefetch_column(shard, *column);
     fetcher_.request_blocks(shard, next_shard);
     const auto prepare_blocks = [&] {
@@ -99,7 +105,6 @@ class PrepareBuilder final : public PartialBuilder {
       if (block.key.column_group != kNoColumnGroup || tile_.layout.group_index == 0)
         counted_blocks_.push_back(std::move(block));
     }
-    has_shards_ = true;
     return std::nullopt;
   }
 
@@ -188,6 +193,7 @@ class PrepareStep final : public Step {
   }
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
+    if (is_tile_skipped(source_, tiles_.at(tile_index))) return {};
     return transfer_.list_reads(shard, tiles_.at(tile_index).columns);
   }
 
