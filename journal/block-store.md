@@ -77,8 +77,6 @@ group, and reported 1.70 bytes a cell instead of 1.33.
 In a grid, the member that freezes a column is rarely its holder. Its blocks stay in memory, so that they cannot take the room of
 the holder's.
 
-MEASUREMENT
-
 ## Shared storage
 
 An object has one stripe's blocks of one column group, about 3 MB, and its name includes a hash of their keys. A worker lists each

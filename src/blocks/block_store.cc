@@ -317,6 +317,12 @@ bool BlockStore::is_block_written(const BlockKey& key) const {
   return location && !unwritten_blocks_.contains(location->entry.checksum);
 }
 
+bool BlockStore::is_block_buffered(const BlockKey& key) const {
+  const std::lock_guard lock(mutex_);
+  const std::optional<BlockLocation> location = index_.find_block(compute_block_id(key));
+  return location && choose_io_mode(*location->segment) == IoMode::kBuffered;
+}
+
 void BlockStore::erase_block(const BlockKey& key) {
   const std::lock_guard lock(mutex_);
   if (const std::optional<BlockLocation> location = index_.find_block(compute_block_id(key))) erase_location(*location);

@@ -73,6 +73,8 @@ class BlockStore final : private DiskSharer {
   // Returns the block's size if it is present, and protects it from eviction.
   std::optional<uint64_t> use_block(BlockUsage& usage, const BlockKey& key);
   [[nodiscard]] bool is_block_written(const BlockKey& key) const;
+  // Returns whether reads of the block use the page cache.
+  [[nodiscard]] bool is_block_buffered(const BlockKey& key) const;
   void erase_block(const BlockKey& key);
   [[nodiscard]] bool can_insert_block(BlockUsage& usage, uint64_t size_bytes);
   // Returns once the writes and removals that are now queued have ended, or after `timeout`.

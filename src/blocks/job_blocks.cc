@@ -86,8 +86,10 @@ struct JobBlocks::Implementation {
 
   SharedBuffer find_local_block(const BlockKey& key, BlockMemory memory) {
     if (SharedBuffer content = find_in_cache(key)) return content;
-    const SharedBuffer content = store != nullptr ? store->read_block(usage, key, cache) : nullptr;
-    return content ? keep_block(key, content, memory) : nullptr;
+    SharedBuffer content = store != nullptr ? store->read_block(usage, key, cache) : nullptr;
+    // A temporary worker would not repay the page faults of a second copy in memory.
+    if (!content || (store->is_temporary() && store->is_block_buffered(key))) return content;
+    return keep_block(key, content, memory);
   }
 
   bool can_keep_block(uint64_t size_bytes) {

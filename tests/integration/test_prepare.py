@@ -142,7 +142,7 @@ def test_frozen_columns_leave_room_for_holders(tmp_path, job_path, grid_disk_lim
         assert summary["unstored_bytes"] == 0
         cluster.stop_workers()
         cluster.start_workers()
-        assert search_on_cluster(job_path, cluster) < 0.1
+        assert search_on_cluster(job_path, cluster) < 0.2  # Each member bins the scores of its own rows.
 
 
 def test_shuffles_blocks_of_local_files_once(tmp_path, job_path, grid_disk_limit):

@@ -53,8 +53,7 @@ void print_summary(const nlohmann::json& summary, const JobRequest& request, dou
 
 void prepare_blocks(const PrepareOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
-  JobRequest request{
-      .kind = "prepare", .job = load_job_file(options.job_path), .parameters = load_environment_parameters()};
+  JobRequest request{.kind = "prepare", .job = load_job_file(options.job_path)};
   const InputPaths input_paths = list_input_paths(options.cluster, {options.job_path}, request.job.at("input"));
   check_output_path(options.report_path, input_paths);
   if (const nlohmann::json parameters = load_environment_parameters(); parameters.contains("row_group_width")) {
