@@ -75,6 +75,7 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("model", type=Path)
     parser.add_argument("--rows", type=int, default=20_000_000)
+    parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--null-rows", type=int, default=200_000)
     parser.add_argument("--null-tables", type=int, default=100, help="tables in which no offer has an effect")
     arguments = parser.parse_args()
@@ -82,7 +83,7 @@ def main() -> None:
     arguments.data_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=arguments.data_directory) as name, create_runner(arguments.program) as runner:
         directory, test_table = Path(name), model["generate_table"](500_000, 999)
-        for seed in range(arguments.repeats):
+        for seed in range(arguments.first_seed, arguments.first_seed + arguments.repeats):
             write_rows(model, directory, arguments.rows, seed, "full")
             policy = train_policy(runner, model, directory, "propensity")
             if policy is None:

@@ -43,6 +43,18 @@ void append_tables(std::span<const Cell> tables, uint32_t bin_count, Bytes& outp
     append_table_chunk(treatment, tables.subspan(size_t{treatment} * bin_count, bin_count), output);
 }
 
+// New memory would cost a page fault for every 4 KiB.
+template <typename Cell>
+std::vector<Cell>& get_thread_cells() {
+  thread_local std::vector<Cell> cells;
+  return cells;
+}
+
+std::vector<uint16_t>& get_thread_bins() {
+  thread_local std::vector<uint16_t> bins;
+  return bins;
+}
+
 // Some encoded histograms, split into their two parts.
 struct Summands {
   Summands() = default;
@@ -75,26 +87,22 @@ class SumAccumulator final : public TileAccumulator {
 
   std::optional<Bytes> add_shard(const RowSegments& segments, bool is_last, const ColumnReader& read_column) override {
     if (!next_rows_) throw_internal("cannot sum a shard: its amounts and weights were not set");
-    const SummedRows& rows = *shards_.emplace_back(std::move(next_rows_)).rows;
-    const size_t row_count = rows.get_rows().size();
-    shards_.back().bins = std::make_unique_for_overwrite<uint16_t[]>(bin_counts_.size() * row_count);
+    const SummedRows& rows = *shards_.emplace_back(std::move(next_rows_), held_bin_count_).rows;
+    const size_t row_count = rows.get_row_count();
+    held_bin_count_ += bin_counts_.size() * row_count;
+    bins_.resize(std::max(bins_.size(), held_bin_count_));
     const size_t shard_bytes = bin_counts_.size() * row_count * sizeof(uint16_t) + rows.get_memory_size();
     held_bytes_ += shard_bytes;
     const auto read_and_keep = [&](size_t column_index, const BinConsumer& consume) {
-      uint16_t* const kept_bins = shards_.back().bins.get() + column_index * row_count;
-      const RowSegments::ListedRow* next_row = rows.get_rows().data();
-      const RowSegments::ListedRow* const end = next_row + row_count;
+      uint16_t* const kept_bins = bins_.data() + shards_.back().first_bin_index + column_index * row_count;
       size_t position = 0;
+      size_t kept_count = 0;
       read_column(column_index, [&](std::span<const uint16_t> bins) {
-        const size_t first_position = position;
-        const size_t end_position = position += bins.size();
-        const RowSegments::ListedRow* row = next_row;
-        for (; row != end && row->position < end_position; ++row)
-          kept_bins[row->list_index] = bins[row->position - first_position];
-        next_row = row;
+        kept_count += rows.copy_bins(bins, std::exchange(position, position + bins.size()), kept_count, kept_bins);
         consume(bins);
       });
-      if (next_row != end) throw_internal("cannot sum column: {} of {} rows were not read", end - next_row, row_count);
+      if (kept_count != row_count)
+        throw_internal("cannot sum column: read {} rows, expected {}", kept_count, row_count);
     };
     return append_sums(counts_->add_shard(segments, is_last || held_bytes_ > max_bytes_, read_and_keep));
   }
@@ -104,18 +112,20 @@ class SumAccumulator final : public TileAccumulator {
  private:
   struct Shard {
     std::shared_ptr<const SummedRows> rows;
-    std::unique_ptr<uint16_t[]> bins;  // By column, then list_index.
+    size_t first_bin_index = 0;
   };
 
   void append_treatment(size_t column_index, size_t node_index, uint32_t treatment, Bytes& output) {
     lists_.clear();
     size_t row_count = 0;
-    for (const auto& [rows, bins] : shards_) {
-      const size_t size = rows->get_rows().size();
+    for (const auto& [rows, first_bin_index] : shards_) {
+      const size_t size = rows->get_row_count();
       for (const uint32_t label : {kNegativeLabel, kPositiveLabel}) {
         const size_t segment = node_index * count_classes(treatment_count_) + get_class_index(treatment, label);
-        row_count +=
-            lists_.emplace_back(rows->get_segment(segment, {bins.get() + column_index * size, size})).bins.size();
+        row_count += lists_
+                         .emplace_back(rows->get_segment(
+                             segment, std::span(bins_).subspan(first_bin_index + column_index * size, size)))
+                         .bins.size();
       }
     }
     if (row_count <= kMaxListedRowsPerBin * bin_counts_[column_index]) {
@@ -124,8 +134,7 @@ class SumAccumulator final : public TileAccumulator {
     }
     yield_to_small_jobs();
     table_.resize(bin_counts_[column_index]);
-    clear_cells<Cell>(table_);
-    for (const RowList& list : lists_) add_rows<Cell>(list, table_);
+    sum_lists<Cell>(lists_, table_);
     append_table_chunk<Cell>(treatment, table_, output);
   }
 
@@ -146,6 +155,7 @@ class SumAccumulator final : public TileAccumulator {
     }
     shards_.clear();
     held_bytes_ = 0;
+    held_bin_count_ = 0;
     // The copy has the exact size, and the scratch memory keeps its capacity.
     return output;
   }
@@ -157,8 +167,10 @@ class SumAccumulator final : public TileAccumulator {
   std::shared_ptr<const SummedRows> next_rows_;
   std::vector<Shard> shards_;
   size_t held_bytes_ = 0;
+  size_t held_bin_count_ = 0;
   std::vector<RowList> lists_;
-  std::vector<Cell> table_;
+  std::vector<Cell>& table_ = get_thread_cells<Cell>();
+  std::vector<uint16_t>& bins_ = get_thread_bins();  // By shard, then column, then list_index.
 };
 
 // Decodes the chunks only when they are scored, or when tables are smaller than their concatenation.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstdlib>
 #include <utility>
 
 #include "common/error.h"
@@ -88,7 +89,9 @@ SummedRows::SummedRows(const RowSegments& segments, const RowAmounts& amounts)
     amount_offsets_.push_back(amount_offsets_.back() + (has_amounts ? segment.row_count : 0));
     segment_offsets_.push_back(segment_offsets_.back() + (has_amounts || has_weights ? segment.row_count : 0));
   }
-  rows_.reserve(segment_offsets_.back());
+  const bool has_gaps = segment_offsets_.back() < segments.get_selection().get_selected_count();
+  positions_.reserve(has_gaps ? segment_offsets_.back() : 0);
+  list_indices_.reserve(segment_offsets_.back());
   weights_.resize(has_weights ? segment_offsets_.back() : 0);
   amounts_.resize(amount_offsets_.back());
 
@@ -113,21 +116,51 @@ SummedRows::SummedRows(const RowSegments& segments, const RowAmounts& amounts)
       if (is_nonzero != (get_class_label(segment) == kPositiveLabel))
         throw_internal("cannot sum row_offset={}: its amount contradicts its class", first_row + bit_index);
       const uint32_t index = row_counts[segment]++;
-      rows_.push_back({position, segment_offsets_[segment] + index});
-      if (has_weights) weights_[rows_.back().list_index] = amounts.weights[first_row + bit_index];
+      if (has_gaps) positions_.push_back(position);
+      list_indices_.push_back(segment_offsets_[segment] + index);
+      if (has_weights) weights_[list_indices_.back()] = amounts.weights[first_row + bit_index];
       if (!is_nonzero) continue;
       amounts_[amount_offsets_[segment] + index] =
           amounts.amounts[first_nonzero_index + std::popcount(nonzero_bits & lower_bits)];
     }
     first_position += std::popcount(selected_bits);
   }
-  if (rows_.size() != segment_offsets_.back())
-    throw_internal("cannot sum rows: {} have an amount or weight, expected {}", rows_.size(), segment_offsets_.back());
+  magnitudes_.resize(get_segment_count());
+  for (size_t segment = 0; has_weights && segment < get_segment_count(); ++segment) {
+    double magnitude = 0;
+    for (size_t index = 0; index < row_counts[segment]; ++index) {
+      const int64_t weight = weights_[segment_offsets_[segment] + index];
+      const int64_t amount =
+          get_class_label(segment) == kPositiveLabel ? amounts_[amount_offsets_[segment] + index] : 1;
+      magnitude += static_cast<double>(weight) * static_cast<double>(weight * std::abs(amount));
+    }
+    magnitudes_[segment] = magnitude;
+  }
+  if (get_row_count() != segment_offsets_.back())
+    throw_internal("cannot sum rows: {} have an amount or weight, expected {}", get_row_count(),
+                   segment_offsets_.back());
 }
 
 size_t SummedRows::get_memory_size() const {
-  return std::span(rows_).size_bytes() + 2 * std::span(segment_offsets_).size_bytes() +
-         std::span(weights_).size_bytes() + std::span(amounts_).size_bytes();
+  return std::span(positions_).size_bytes() + std::span(list_indices_).size_bytes() +
+         4 * std::span(segment_offsets_).size_bytes() + std::span(weights_).size_bytes() +
+         std::span(amounts_).size_bytes();
+}
+
+size_t SummedRows::copy_bins(std::span<const uint16_t> bins, size_t first_position, size_t first_index,
+                             uint16_t* listed_bins) const {
+  const std::span<const uint32_t> list_indices = std::span(list_indices_).subspan(first_index);
+  if (positions_.empty()) {
+    const size_t count = std::min(bins.size(), list_indices.size());
+#pragma GCC unroll 4
+    for (size_t index = 0; index < count; ++index) listed_bins[list_indices[index]] = bins[index];
+    return count;
+  }
+  const std::span<const uint32_t> positions = std::span(positions_).subspan(first_index);
+  size_t index = 0;
+  for (; index < positions.size() && positions[index] < first_position + bins.size(); ++index)
+    listed_bins[list_indices[index]] = bins[positions[index] - first_position];
+  return index;
 }
 
 RowList SummedRows::get_segment(size_t segment, std::span<const uint16_t> bins) const {
@@ -136,7 +169,8 @@ RowList SummedRows::get_segment(size_t segment, std::span<const uint16_t> bins) 
   return {
       bins.subspan(offset, row_count),
       weights_.empty() ? std::span(weights_) : std::span(weights_).subspan(offset, row_count),
-      std::span(amounts_).subspan(amount_offsets_[segment], amount_offsets_[segment + 1] - amount_offsets_[segment])};
+      std::span(amounts_).subspan(amount_offsets_[segment], amount_offsets_[segment + 1] - amount_offsets_[segment]),
+      magnitudes_[segment]};
 }
 
 }  // namespace exactsplit

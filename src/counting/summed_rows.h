@@ -48,16 +48,22 @@ class SummedRows {
   [[nodiscard]] size_t get_memory_size() const;
   [[nodiscard]] size_t get_segment_count() const { return segment_offsets_.size() - 1; }
 
-  // Returns the rows by ascending position. Their list_index is in the order of the segments.
-  [[nodiscard]] std::span<const RowSegments::ListedRow> get_rows() const { return rows_; }
+  [[nodiscard]] size_t get_row_count() const { return list_indices_.size(); }
+
+  // Copies those of `bins`, which begin at `first_position`, whose rows are summed. `listed_bins` is by list index,
+  // which is in the order of the segments. `first_index` rows precede them. Returns the number of copied bins.
+  size_t copy_bins(std::span<const uint16_t> bins, size_t first_position, size_t first_index,
+                   uint16_t* listed_bins) const;
 
   // Returns the rows of a segment, given the `bins` of all rows by list_index.
   [[nodiscard]] RowList get_segment(size_t segment, std::span<const uint16_t> bins) const;
 
  private:
-  std::vector<RowSegments::ListedRow> rows_;
+  std::vector<uint32_t> positions_;        // Ascending. Empty if every position is summed.
+  std::vector<uint32_t> list_indices_;     // By ascending position.
   std::vector<uint32_t> segment_offsets_;  // The first list_index of each segment, and then the row count.
   std::vector<uint32_t> amount_offsets_;   // By segment, in amounts_.
+  std::vector<double> magnitudes_;         // By segment, as in RowList.
   std::vector<uint32_t> weights_;          // By list_index. Empty if all are 1.
   std::vector<int64_t> amounts_;           // Of the segments with the positive label.
 };

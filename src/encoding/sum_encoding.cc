@@ -41,6 +41,24 @@ Value load_value(const void* values, size_t index) {
   return value;
 }
 
+// Sums rows whose W, A, S and B fit in 64 bits, with 6 stores for each in place of 10 (journal/sums.md).
+struct NarrowSums {
+  int64_t weight = 0;
+  int64_t squared_weight = 0;
+  int64_t amount = 0;
+  int64_t cross_product = 0;
+  Int128 squared_amount = 0;
+
+  void add_row(int64_t row_weight, int64_t row_amount) {
+    const int64_t weighted_amount = row_weight * row_amount;
+    weight += row_weight;
+    squared_weight += row_weight * row_weight;
+    amount += weighted_amount;
+    cross_product += weighted_amount * row_weight;
+    squared_amount += Int128{weighted_amount} * weighted_amount;
+  }
+};
+
 // The arrays need no alignment. Amount is void if all amounts are 0.
 template <typename Amount, typename Cell, typename CellFinder>
 void add_row_arrays(size_t row_count, const void* bins, const void* weights, const void* amounts,
@@ -49,7 +67,7 @@ void add_row_arrays(size_t row_count, const void* bins, const void* weights, con
     Cell& cell = find_cell(load_value<uint16_t>(bins, row));
     int64_t amount = 0;
     if constexpr (!std::is_void_v<Amount>) amount = load_value<Amount>(amounts, row);
-    if constexpr (kHasWeights<Cell>) {
+    if constexpr (!std::is_same_v<Cell, AmountSums>) {
       cell.add_row(load_value<uint32_t>(weights, row), amount);
     } else {
       cell += {amount, Int128{amount} * amount};
@@ -116,15 +134,37 @@ void add_table_chunk(ByteReader& reader, uint32_t bin_count, std::span<const uin
   throw_internal("cannot decode sums: bin={} is not a bin with rows", bin);
 }
 
+template <typename Cell>
+void overwrite_table(std::span<const RowList> lists, std::span<Cell> table) {
+  std::memset(static_cast<void*>(table.data()), 0, table.size_bytes());
+  const auto find_cell = [cells = table.data()](uint16_t bin) -> Cell& { return cells[bin]; };
+  for (const auto& [bins, weights, amounts, magnitude] : lists) {
+    if (amounts.empty()) {
+      add_row_arrays<void, Cell>(bins.size(), bins.data(), weights.data(), nullptr, find_cell);
+    } else {
+      add_row_arrays<int64_t, Cell>(bins.size(), bins.data(), weights.data(), amounts.data(), find_cell);
+    }
+  }
+}
+
 }  // namespace
 
 template <typename Cell>
-void add_rows(const RowList& rows, std::span<Cell> table) {
-  const auto find_cell = [cells = table.data()](uint16_t bin) -> Cell& { return cells[bin]; };
-  if (rows.amounts.empty())
-    return add_row_arrays<void, Cell>(rows.bins.size(), rows.bins.data(), rows.weights.data(), nullptr, find_cell);
-  add_row_arrays<int64_t, Cell>(rows.bins.size(), rows.bins.data(), rows.weights.data(), rows.amounts.data(),
-                                find_cell);
+void sum_lists(std::span<const RowList> lists, std::span<Cell> table) {
+  if constexpr (kHasWeights<Cell>) {
+    double magnitude = 0;
+    for (const RowList& list : lists) magnitude += list.magnitude;
+    if (magnitude < 0x1p62) {
+      thread_local std::vector<NarrowSums> narrow_table;
+      narrow_table.resize(table.size());
+      overwrite_table<NarrowSums>(lists, narrow_table);
+      std::ranges::transform(narrow_table, table.begin(), [](const NarrowSums& sums) {
+        return Cell{sums.weight, sums.squared_weight, sums.amount, sums.cross_product, sums.squared_amount};
+      });
+      return;
+    }
+  }
+  overwrite_table(lists, table);
 }
 
 void append_list_chunk(uint32_t treatment, const RowList& rows, Bytes& output) {
@@ -202,8 +242,8 @@ void negate_cells(std::span<Cell> cells) {
   }
 }
 
-template void add_rows(const RowList&, std::span<TreatmentSums>);
-template void add_rows(const RowList&, std::span<AmountSums>);
+template void sum_lists(std::span<const RowList>, std::span<TreatmentSums>);
+template void sum_lists(std::span<const RowList>, std::span<AmountSums>);
 template void append_table_chunk(uint32_t, std::span<const TreatmentSums>, Bytes&);
 template void append_table_chunk(uint32_t, std::span<const AmountSums>, Bytes&);
 template void add_chunks(ByteView, uint32_t, std::span<const uint16_t>, std::span<TreatmentSums>);

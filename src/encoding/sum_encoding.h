@@ -20,6 +20,7 @@ struct RowList {
   std::span<const uint16_t> bins;
   std::span<const uint32_t> weights;
   std::span<const int64_t> amounts;
+  double magnitude = 0x1p127;  // At least 99% of the sum of w^2 max(1, |y|).
 };
 
 // With this many rows for each bin, a list and a table have about the same size.
@@ -31,9 +32,9 @@ inline constexpr size_t kEncodedRowSize = sizeof(Cell) == sizeof(AmountSums) ? 6
 template <typename Cell>
 inline constexpr size_t kEncodedCellSize = sizeof(Cell) == sizeof(AmountSums) ? 12 : 30;
 
-// Adds `rows` to `table`, which has a cell for each of their bins.
+// Overwrites `table`, which has a cell for each of their bins, with the sums of `lists`.
 template <typename Cell>
-void add_rows(const RowList& rows, std::span<Cell> table);
+void sum_lists(std::span<const RowList> lists, std::span<Cell> table);
 
 void append_list_chunk(uint32_t treatment, const RowList& rows, Bytes& output);
 

@@ -22,6 +22,8 @@ def logged_case(tmp_path_factory):
     job = create_logged_job(
         weight_column="weight", features=["x", "z", "channel", *noise], max_bins=16, tree={"max_depth": 3}
     )
+    # A step needs several tiles to be suspended between two of its partial sums.
+    job["cutoffs"] = [job["cutoffs"][0] | {"name": name, "score": name} for name in ["x", *noise]]
     tables = split_evenly(create_logged_table(ROW_COUNT, **noise), 8)
     job, job_path = write_layout(directory, "logged", job, ROW_COUNT, tables=tables), directory / "logged/job.json"
     fingerprint = json.loads(run_reference(job_path, "--fingerprint"))["data_fingerprint"]

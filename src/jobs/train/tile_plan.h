@@ -15,7 +15,7 @@ namespace exactsplit {
 // Row classes, nodes, segments and anchors.
 inline constexpr uint64_t kShardStateBytesPerRow = 24;
 // RowAmounts and SummedRows, if every row has an amount and a weight.
-inline constexpr uint64_t kSumStateBytesPerRow = 36;
+inline constexpr uint64_t kSumStateBytesPerRow = 32;
 
 // Nodes that must be in the same tile, such as two siblings.
 struct NodeSetSize {

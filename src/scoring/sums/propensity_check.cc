@@ -74,13 +74,15 @@ std::optional<Bytes> create_propensity_entry(const Settings& settings, TotalsVie
       if (count_rows(group.counts) > 0) visit(group);
     }
   };
-  check_sum_conservation(histogram.sum_bins(0, histogram.get_bin_count()), root);
+  Totals totals = histogram.create_empty_totals();
   uint64_t limit = 60;
   double estimate = 0;
   visit_groups([&](TotalsView group) {
     limit += 2 * (root.sums.size() - 1);
+    totals = add_totals(totals, group);
     estimate += compute_group_term<double>(settings, root, group);
   });
+  check_sum_conservation(totals, root);
   // docs/scoring-filter.md bounds the error.
   if (estimate * (1 + 0x1p-16) + 1 <= static_cast<double>(limit)) return std::nullopt;
   mpz_class scaled_sum = 0;

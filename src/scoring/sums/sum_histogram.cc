@@ -1,6 +1,7 @@
 #include "scoring/sums/sum_histogram.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/error.h"
 #include "scoring/class_counts.h"
@@ -10,14 +11,15 @@ namespace exactsplit {
 uint64_t SumHistogram::add_bins(uint32_t begin, uint32_t end, Totals& totals) const {
   uint64_t row_count = 0;
   for (uint32_t treatment = 0; treatment < get_treatment_count(); ++treatment) {
-    visit_treatment(treatment, [&](const auto* negatives, const auto* positives, const auto* cells) {
-      for (uint32_t bin = begin; bin < end; ++bin) {
-        const uint64_t cell_row_count = uint64_t{negatives[bin]} + positives[bin];
-        totals.counts[get_class_index(treatment, kNegativeLabel)] += negatives[bin];
-        totals.counts[get_class_index(treatment, kPositiveLabel)] += positives[bin];
-        totals.sums[treatment] += expand_cell(cells[bin], cell_row_count);
-        row_count += cell_row_count;
-      }
+    visit_treatment(treatment, [&]<typename Cell>(const auto* negatives, const auto* positives, const Cell* cells) {
+      const uint64_t negative_count = std::accumulate(negatives + begin, negatives + end, uint64_t{0});
+      const uint64_t positive_count = std::accumulate(positives + begin, positives + end, uint64_t{0});
+      Cell sums;
+      for (uint32_t bin = begin; bin < end; ++bin) sums += cells[bin];
+      totals.counts[get_class_index(treatment, kNegativeLabel)] += negative_count;
+      totals.counts[get_class_index(treatment, kPositiveLabel)] += positive_count;
+      totals.sums[treatment] += expand_cell(sums, negative_count + positive_count);
+      row_count += negative_count + positive_count;
     });
   }
   return row_count;
