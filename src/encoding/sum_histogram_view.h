@@ -19,7 +19,7 @@ struct AmountSums {
 };
 
 // Return all sums of a cell with `row_count` rows.
-inline const TreatmentSums& expand_cell(const TreatmentSums& cell, uint64_t /*row_count*/) { return cell; }
+inline TreatmentSums expand_cell(const TreatmentSums& cell, uint64_t /*row_count*/) { return cell; }
 inline TreatmentSums expand_cell(const AmountSums& cell, uint64_t row_count) {
   return {row_count, row_count, cell.amount, cell.amount, cell.squared_amount};
 }
