@@ -5,7 +5,7 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
+#include <numeric>
 #include <utility>
 
 #include "encoding/scratch_buffer.h"
@@ -233,13 +233,11 @@ std::unique_ptr<uint16_t[]> append_runs(std::span<const uint16_t> tables, std::v
 std::vector<uint16_t> assign_tables(std::span<const uint64_t> expected_row_counts, uint32_t class_count, size_t stride,
                                     size_t max_bytes) {
   const size_t max_table_count = std::clamp<size_t>(max_bytes / stride, 1, UINT16_MAX);
-  // Fewer than max_table_count segments have more rows than the one of that rank.
   uint64_t max_listed_count = get_max_list_size(stride);
-  if (expected_row_counts.size() >= max_table_count) {
-    std::vector<uint64_t> row_counts(expected_row_counts.begin(), expected_row_counts.end());
-    const auto largest_listed = row_counts.begin() + (max_table_count - 1);
-    std::ranges::nth_element(row_counts, largest_listed, std::greater());
-    max_listed_count = std::max(max_listed_count, *largest_listed);
+  if (3 * expected_row_counts.size() >= 2 * max_table_count) {
+    // Fewer than max_table_count segments can exceed this share of the rows.
+    const uint64_t row_share = std::reduce(expected_row_counts.begin(), expected_row_counts.end()) / max_table_count;
+    max_listed_count = std::max(max_listed_count, row_share);
   }
   std::vector<uint16_t> table_indices(expected_row_counts.size());
   uint16_t table_count = 0;

@@ -164,8 +164,9 @@ std::vector<uint32_t> list_bin_counts(ColumnSpan columns) {
   return bin_counts;
 }
 
+// With one row group, a holder scores its own sums.
 CountCode choose_code(const JobContext& context) {
-  return context.cluster.worker_count > 1 ? CountCode::kRice : CountCode::kPacked;
+  return context.cluster.worker_count > context.cluster.row_group_width ? CountCode::kRice : CountCode::kPacked;
 }
 
 }  // namespace

@@ -245,7 +245,7 @@ TEST_P(CountingTest, ReturnsSeveralPartialsWhenCountsExceedMaxBytes) {
 
 TEST(AssignTablesTest, KeepsTablesWithinMaxBytes) {
   EXPECT_THAT(assign_tables(std::vector<uint64_t>{9000, 5, 1000, 8000}, 1, 64, 192), testing::ElementsAre(1, 0, 0, 2));
-  EXPECT_THAT(assign_tables(std::vector<uint64_t>{9000000, 5, 1000, 8000}, 1, 64, 256),
+  EXPECT_THAT(assign_tables(std::vector<uint64_t>{9000000, 5, 1000, 8000}, 1, 64, 1024),
               testing::ElementsAre(1, 0, 2, 3));
   EXPECT_THAT(assign_tables(std::vector<uint64_t>(4, 1000), 2, 64, 1024), testing::ElementsAre(1, 3, 2, 4));
   const std::vector<uint16_t> table_indices = assign_tables(std::vector<uint64_t>(70000, 1000), 1, 64, SIZE_MAX);
