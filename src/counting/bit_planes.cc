@@ -4,6 +4,8 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <functional>
+#include <numeric>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "counting/bit_planes.cc"
@@ -50,19 +52,27 @@ void extract_words(const uint8_t* values, uint32_t bit_index, std::span<uint64_t
 }
 
 void combine_words(std::span<const uint64_t* const> planes, Range words, uint8_t* HWY_RESTRICT values) {
-  for (size_t word_index = words.begin; word_index < words.end; ++word_index) {
-    for (size_t offset = 0; offset < kPlaneWordBits; offset += hn::Lanes(kByteTag), values += hn::Lanes(kByteTag)) {
-      auto result = hn::Zero(kByteTag);
-      auto bit = hn::Set(kByteTag, 1);
-      for (const uint64_t* plane : planes) {
-        if (plane != nullptr) {
-          const uint64_t bits = plane[word_index] >> offset;
+  // The values of this many words stay in the L1 cache while the planes are added.
+  constexpr size_t kBatchWordCount = 64;
+  for (size_t first = words.begin; first < words.end;
+       first += kBatchWordCount, values += kBatchWordCount * kPlaneWordBits) {
+    const size_t word_count = std::min<size_t>(kBatchWordCount, words.end - first);
+    std::fill_n(values, word_count * kPlaneWordBits, 0);
+    for (size_t bit_index = 0; bit_index < planes.size(); ++bit_index) {
+      if (planes[bit_index] == nullptr) continue;
+      const std::span<const uint64_t> batch(planes[bit_index] + first, word_count);
+      if (std::reduce(batch.begin(), batch.end(), uint64_t{0}, std::bit_or()) == 0) continue;
+      const auto bit = hn::Set(kByteTag, static_cast<uint8_t>(1 << bit_index));
+      HWY_UNROLL(4)
+      for (size_t index = 0; index < word_count; ++index) {
+        for (size_t offset = 0; offset < kPlaneWordBits; offset += hn::Lanes(kByteTag)) {
+          const uint64_t bits = batch[index] >> offset;
           const auto mask = hn::LoadMaskBits(kByteTag, reinterpret_cast<const uint8_t*>(&bits));
-          result = hn::Or(result, hn::IfThenElseZero(mask, bit));
+          uint8_t* const output = values + index * kPlaneWordBits + offset;
+          const auto previous = hn::LoadU(kByteTag, output);
+          hn::StoreU(hn::MaskedAddOr(previous, mask, previous, bit), kByteTag, output);
         }
-        bit = hn::Add(bit, bit);
       }
-      hn::StoreU(result, kByteTag, values);
     }
   }
 }
@@ -117,6 +127,22 @@ constexpr size_t kTagBits = 2;
 constexpr size_t kTagsPerByte = 4;
 
 size_t count_tag_bytes(size_t word_count) { return (word_count + kTagsPerByte - 1) / kTagsPerByte; }
+
+constexpr size_t kGroupWordCount = sizeof(uint64_t) * kTagsPerByte;
+
+// Decodes kGroupWordCount `words` and returns true if their `tags` are equal and valid.
+bool decode_uniform_group(const char* tags, ByteReader& reader, std::span<uint64_t> words) {
+  uint64_t group_tags = 0;
+  std::memcpy(&group_tags, tags, sizeof(group_tags));
+  const auto tag = static_cast<WordTag>(group_tags & 3);
+  if (group_tags != std::rotl(group_tags, kTagBits) || tag > WordTag::kLiteral) return false;
+  if (tag == WordTag::kLiteral) {
+    std::memcpy(words.data(), reader.read_raw(words.size_bytes()).data(), words.size_bytes());
+  } else {
+    std::ranges::fill(words, tag == WordTag::kOnes ? UINT64_MAX : 0);
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -178,6 +204,12 @@ void encode_plane(std::span<const uint64_t> plane, std::span<const uint64_t> ign
 void decode_plane(ByteReader& reader, std::span<uint64_t> plane) {
   const ByteView tags = reader.read_raw(count_tag_bytes(plane.size()));
   for (size_t index = 0; index < plane.size(); ++index) {
+    // In treatment order, most planes consist of long runs of one tag.
+    if (index % kGroupWordCount == 0 && index + kGroupWordCount <= plane.size() &&
+        decode_uniform_group(&tags[index / kTagsPerByte], reader, plane.subspan(index, kGroupWordCount))) {
+      index += kGroupWordCount - 1;
+      continue;
+    }
     const auto tag =
         static_cast<WordTag>(static_cast<uint8_t>(tags[index / kTagsPerByte]) >> index % kTagsPerByte * kTagBits & 3);
     if (tag > WordTag::kLiteral) throw_internal("cannot decode a plane: word_index={} has an invalid tag", index);

@@ -1,7 +1,6 @@
 #include "counting/row_segments.h"
 
 #include <hwy/base.h>
-#include <hwy/cache_control.h>
 
 #include <algorithm>
 #include <array>
@@ -68,7 +67,6 @@ class SegmentFinder {
     const hn::Rebind<uint8_t, decltype(tag)> byte_tag;
     const uint32_t* const nodes = &input_.row_nodes[first_row];
     for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(tag)) {
-      hwy::Prefetch(nodes + index + kChunkRowCount);
       hn::Store(hn::TruncateTo(byte_tag, hn::LoadU(tag, nodes + index)), byte_tag, &chunk_[index]);
     }
     return chunk_.data();
@@ -100,7 +98,6 @@ class SegmentFinder {
     const auto class_count = hn::Set(tag, input_.class_count);
     auto* end = reinterpret_cast<int32_t*>(segments);
     for (size_t first = 0; first < kChunkRowCount; first += kWordBits) {
-      hwy::Prefetch(classes + first + 2 * kChunkRowCount);
       uint64_t word = 0;
       HWY_UNROLL(8)
       for (size_t lane = 0; lane < kWordBits; lane += hn::Lanes(tag)) {
@@ -122,10 +119,10 @@ class SegmentFinder {
   HWY_ALIGN std::array<uint8_t, kChunkRowCount> chunk_;
 };
 
-// Writes the mask of `rows` and the table index of each counted row, and returns their number. Each segment has four
+// Writes the mask of the rows and the table index of each counted row, and returns their number. Each segment has four
 // `entries`, which are `copy_stride` apart, so that rows of one segment do not wait for each other. An entry has the
 // table index in its low 16 bits and a row count above them, so that one load serves both.
-size_t find_tables(const SegmentInput& input, Range rows, uint64_t* mask, uint16_t* tables, uint64_t* entries,
+size_t find_tables(const SegmentInput& input, size_t row_count, uint64_t* mask, uint16_t* tables, uint64_t* entries,
                    size_t copy_stride, std::vector<std::pair<uint32_t, uint32_t>>& listed_rows) {
   constexpr uint64_t kOneRow = uint64_t{1} << 16;
   SegmentFinder finder(input);
@@ -133,9 +130,9 @@ size_t find_tables(const SegmentInput& input, Range rows, uint64_t* mask, uint16
                                            entries + 3 * copy_stride};
   HWY_ALIGN std::array<uint32_t, kChunkRowCount + RowSelection::kPaddingCount> segments;
   size_t position = 0;
-  for (size_t row = rows.begin; row < rows.end; row += kChunkRowCount) {
+  for (size_t row = 0; row < row_count; row += kChunkRowCount) {
     const size_t count =
-        finder.find_segments({row, std::min(row + kChunkRowCount, rows.end)}, mask + row / kWordBits, segments.data());
+        finder.find_segments({row, std::min(row + kChunkRowCount, row_count)}, mask + row / kWordBits, segments.data());
     uint16_t* const chunk_tables = tables + position;
     size_t index = 0;
     for (; index + copies.size() <= count; index += copies.size()) {
@@ -249,16 +246,17 @@ std::vector<uint16_t> assign_tables(std::span<const uint64_t> expected_row_count
   return table_indices;
 }
 
-RowSegments::RowSegments(const SegmentInput& input)
-    : class_count_(input.class_count),
-      blocks_(hwy::DivCeil(input.row_classes.size(), get_block_row_count(input))),
-      mask_(hwy::DivCeil(input.row_classes.size(), kWordBits)),
+RowSegments::RowSegments(size_t row_count, const SegmentInput& input)
+    : row_count_(row_count),
+      block_row_count_(get_block_row_count(input)),
+      class_count_(input.class_count),
+      blocks_(get_block_count()),
+      mask_(hwy::DivCeil(row_count, kWordBits)),
       segments_(count_segments(input)),
       block_offsets_(blocks_.size()) {}
 
-size_t RowSegments::estimate_memory_size(const SegmentInput& input) {
-  const size_t row_count = input.row_classes.size();
-  return row_count + row_count / 7 + count_segments(input) * sizeof(Segment);
+size_t RowSegments::estimate_memory_size() const {
+  return row_count_ + row_count_ / 7 + std::span(segments_).size_bytes();
 }
 
 size_t RowSegments::get_memory_size() const {
@@ -269,8 +267,7 @@ size_t RowSegments::get_memory_size() const {
 void RowSegments::select_block(const SegmentInput& input, size_t block_index) {
   constexpr size_t kCopyCount = 4;
   constexpr size_t kMaxCopiedSegmentCount = 1024;
-  const size_t begin_row = block_index * get_block_row_count(input);
-  const Range rows{begin_row, std::min(input.row_classes.size(), begin_row + get_block_row_count(input))};
+  const Range rows = get_block_rows(block_index);
   const size_t segment_count = count_segments(input);
   const size_t copy_stride = segment_count <= kMaxCopiedSegmentCount ? segment_count : 0;
   thread_local ScratchBuffer<uint64_t> entry_buffer;
@@ -281,8 +278,8 @@ void RowSegments::select_block(const SegmentInput& input, size_t block_index) {
     std::ranges::copy(input.table_indices, entries.data() + copy * copy_stride);
   const std::span<uint16_t> tables = table_buffer.get_span(rows.size() + RowSelection::kPaddingCount);
   Block block{.counts = std::vector<uint32_t>(segment_count)};
-  const size_t count = HWY_DYNAMIC_DISPATCH(find_tables)(input, rows, mask_.data(), tables.data(), entries.data(),
-                                                         copy_stride, block.listed_rows);
+  const size_t count = HWY_DYNAMIC_DISPATCH(find_tables)(input, rows.size(), &mask_[rows.begin / kWordBits],
+                                                         tables.data(), entries.data(), copy_stride, block.listed_rows);
   for (size_t copy = 0; copy < copy_count; ++copy) {
     for (size_t index = 0; index < segment_count; ++index)
       block.counts[index] += entries[copy * copy_stride + index] >> 16;
@@ -302,7 +299,7 @@ void RowSegments::lay_out_segments(const SegmentInput& input) {
   }
   listed_rows_.reserve(listed_count);
   uint32_t first_position = 0;
-  for (const Block& block : std::exchange(blocks_, std::vector<Block>(blocks_.size()))) {
+  for (const Block& block : std::exchange(blocks_, {})) {
     for (const auto [position, segment] : block.listed_rows)
       listed_rows_.push_back({first_position + position, list_indices[segment]++});
     for (TableRun run : block.runs) {
@@ -312,7 +309,7 @@ void RowSegments::lay_out_segments(const SegmentInput& input) {
       table_runs_.push_back(run);
     }
   }
-  selection_ = RowSelection(std::move(mask_), input.row_classes.size());
+  selection_ = RowSelection(std::move(mask_), row_count_);
 }
 
 void RowSegments::read_table_indices(size_t first_position, std::span<uint16_t> table_indices) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -14,9 +15,9 @@ namespace exactsplit {
 
 inline constexpr uint32_t kUncountedNode = UINT32_MAX;
 
-// What determines the segment of each row of a shard: histogram index * class_count + class.
+// What determines the segment of each of some rows: histogram index * class_count + class.
 struct SegmentInput {
-  std::span<const uint8_t> row_classes;         // At most 2^21. A row whose class is not below class_count is filtered.
+  std::span<const uint8_t> row_classes;         // A row whose class is not below class_count is filtered.
   std::span<const uint32_t> row_nodes;          // The node index of each row, or empty if all are 0.
   std::span<const uint32_t> histogram_indices;  // By node index: a histogram index, or kUncountedNode.
   std::span<const uint16_t> table_indices;      // By segment, from assign_tables.
@@ -40,9 +41,9 @@ struct TableRun {
   std::variant<const uint8_t*, const uint16_t*> offsets;
 };
 
-// The counted rows of a shard and their segments (segment_encoding.h). Build it once and count every column with it.
-// A segment with a table has counters. The others are listed: their bins are copied, so their cost follows their
-// rows. A "position" is an index among the selected rows. Const methods are thread-safe.
+// The counted rows of a shard of at most 2^21 rows, and their segments (segment_encoding.h). Build it once and count
+// every column with it. A segment with a table has counters. The others are listed: their bins are copied, so their
+// cost follows their rows. A "position" is an index among the selected rows. Const methods are thread-safe.
 class RowSegments {
  public:
   struct Segment {
@@ -55,14 +56,19 @@ class RowSegments {
     uint32_t list_index = 0;  // In the concatenation of the listed segments.
   };
 
-  // To finish, call select_block for each block, possibly concurrently, and then lay_out_segments, with equal `input`.
-  explicit RowSegments(const SegmentInput& input);
-  [[nodiscard]] size_t get_block_count() const { return blocks_.size(); }
+  // To finish, call select_block for each block, possibly concurrently, and then lay_out_segments. Only select_block
+  // reads the rows of `input`, which are those of its block, so they can stay in the CPU's cache.
+  RowSegments(size_t row_count, const SegmentInput& input);
+  [[nodiscard]] size_t get_block_count() const { return (row_count_ + block_row_count_ - 1) / block_row_count_; }
+  // Blocks begin at multiples of kChunkRowCount.
+  [[nodiscard]] Range get_block_rows(size_t block_index) const {
+    return {block_index * block_row_count_, std::min(row_count_, (block_index + 1) * block_row_count_)};
+  }
   void select_block(const SegmentInput& input, size_t block_index);
   void lay_out_segments(const SegmentInput& input);
 
   // Returns the memory that the finished object takes if all offsets have one byte, and no row is listed.
-  static size_t estimate_memory_size(const SegmentInput& input);
+  [[nodiscard]] size_t estimate_memory_size() const;
 
   // Returns the memory that the finished object takes.
   [[nodiscard]] size_t get_memory_size() const;
@@ -86,6 +92,8 @@ class RowSegments {
     std::vector<TableRun> runs;                              // With positions within the block.
   };
 
+  size_t row_count_;
+  size_t block_row_count_;
   uint32_t class_count_;
   std::vector<Block> blocks_;
   std::vector<uint64_t> mask_;  // Moves to selection_.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "encoding/histogram_view.h"
+#include "encoding/scratch_buffer.h"
 #include "model/job.h"
 #include "shard/shared_tasks.h"
 
@@ -27,13 +28,10 @@ constexpr uint64_t kPrefetchCacheDivisor = 32;
 class RowKeys {
  public:
   // `histogram_indices` is by node index.
-  RowKeys(RoutedRows rows, size_t row_count, const TreePaths& tree, bool needs_leaves,
-          std::vector<uint32_t> histogram_indices, JobCache& cache)
+  RowKeys(RoutedRows rows, const TreePaths& tree, bool needs_leaves, std::vector<uint32_t> histogram_indices)
       : rows_(std::move(rows)),
-        row_count_(row_count),
         plane_count_(needs_leaves ? tree.get_plane_count() : tree.get_root_plane_count()),
-        histogram_indices_(std::move(histogram_indices)),
-        classes_(cache.allocate_buffer(count_plane_words(row_count) * kPlaneWordBits)) {
+        histogram_indices_(std::move(histogram_indices)) {
     if (plane_count_ == 0) return;
     if (plane_count_ > kMaxNarrowPlaneCount) {
       decoder_.emplace(tree, plane_count_);
@@ -43,63 +41,49 @@ class RowKeys {
       for (uint32_t& index : indices) index = histogram_indices_[index];
       histogram_indices_ = std::move(indices);
     }
-    nodes_ = cache.allocate_buffer(classes_.size() * (decoder_ ? sizeof(uint32_t) : 1));
   }
 
-  [[nodiscard]] size_t get_part_count() const {
-    return (count_plane_words(row_count_) + kPartWordCount - 1) / kPartWordCount;
-  }
-
-  void decode_part(size_t index) {
-    const Range words{index * kPartWordCount, std::min((index + 1) * kPartWordCount, count_plane_words(row_count_))};
-    const size_t first_row = words.begin * kPlaneWordBits;
-    rows_.classes.read_classes(words, &classes_.get_span<uint8_t>()[first_row]);
+  // Returns `input` with the keys of `rows`, which begin at a chunk. They are valid until this thread's next call.
+  [[nodiscard]] SegmentInput decode_rows(Range rows, SegmentInput input) const {
+    thread_local ScratchBuffer<uint8_t> byte_buffer;
+    thread_local ScratchBuffer<uint32_t> node_buffer;
+    const Range words{rows.begin / kPlaneWordBits, count_plane_words(rows.end)};
+    const size_t padded_count = words.size() * kPlaneWordBits;
+    uint8_t* const classes = byte_buffer.get_span(2 * padded_count).data();
+    rows_.classes.read_classes(words, classes);
+    input.row_classes = {classes, rows.size()};
+    input.histogram_indices = histogram_indices_;
     if (decoder_) {
-      decoder_->read_nodes(rows_.paths, words, &nodes_.get_span<uint32_t>()[first_row]);
+      uint32_t* const nodes = node_buffer.get_span(padded_count).data();
+      decoder_->read_nodes(rows_.paths, words, nodes);
+      input.row_nodes = {nodes, rows.size()};
     } else if (plane_count_ > 0) {
-      combine_planes(std::span(rows_.paths.planes).first(plane_count_), words, &nodes_.get_span<uint8_t>()[first_row]);
-    }
-  }
-
-  [[nodiscard]] SegmentInput get_input(std::span<const uint16_t> table_indices, uint32_t class_count) const {
-    SegmentInput input{.row_classes = classes_.get_span<uint8_t>().first(row_count_),
-                       .histogram_indices = histogram_indices_,
-                       .table_indices = table_indices,
-                       .class_count = class_count};
-    if (decoder_) {
-      input.row_nodes = nodes_.get_span<uint32_t>().first(row_count_);
-    } else if (plane_count_ > 0) {
-      input.narrow_row_nodes = nodes_.get_span<uint8_t>().first(row_count_);
+      combine_planes(std::span(rows_.paths.planes).first(plane_count_), words, classes + padded_count);
+      input.narrow_row_nodes = {classes + padded_count, rows.size()};
     }
     return input;
   }
 
  private:
-  static constexpr size_t kPartWordCount = 64 * kChunkWordCount;
-
   RoutedRows rows_;
-  size_t row_count_;
   uint32_t plane_count_;
   std::vector<uint32_t> histogram_indices_;
   std::optional<NodeDecoder> decoder_;
-  Buffer classes_;
-  Buffer nodes_;
 };
 
 struct SharedSegments {
-  SharedSegments(RowKeys row_keys, std::vector<uint16_t> tables, uint32_t class_count)
+  SharedSegments(size_t row_count, RowKeys row_keys, std::vector<uint16_t> tables, uint32_t class_count)
       : keys(std::move(row_keys)),
-        part_count(keys->get_part_count()),
         table_indices(std::move(tables)),
-        input(keys->get_input(table_indices, class_count)),
-        estimated_bytes(RowSegments::estimate_memory_size(input)),
-        segments(input),
-        block_count(segments.get_block_count()) {}
+        input{.table_indices = table_indices, .class_count = class_count},
+        segments(row_count, input),
+        estimated_bytes(segments.estimate_memory_size()) {}
 
   // Concurrent callers share the work.
   void build_segments(const std::function<void()>& charge_memory) {
-    decoding_tasks.run_tasks(part_count, [&](size_t index) { keys->decode_part(index); });
-    selection_tasks.run_tasks(block_count, [&](size_t index) { segments.select_block(input, index); });
+    selection_tasks.run_tasks(segments.get_block_count(), [&](size_t index) {
+      segments.select_block(keys->decode_rows(segments.get_block_rows(index), input), index);
+    });
     layout_task.run_tasks(1, [&](size_t /*index*/) {
       segments.lay_out_segments(input);
       keys.reset();
@@ -110,14 +94,11 @@ struct SharedSegments {
   }
 
   std::optional<RowKeys> keys;  // Until the segments are complete.
-  size_t part_count;
   std::vector<uint16_t> table_indices;
   SegmentInput input;
-  size_t estimated_bytes;
   RowSegments segments;
-  size_t block_count;                 // A late caller must not read `segments` during their layout.
+  size_t estimated_bytes;
   std::optional<Reservation> charge;  // Of the bytes beyond the estimate.
-  SharedTasks decoding_tasks;
   SharedTasks selection_tasks;
   SharedTasks layout_task;
   std::atomic<bool> is_complete = false;
@@ -285,10 +266,10 @@ std::shared_ptr<const RowSegments> NodeCounter::get_segments(RowRange shard, con
   if (!state) {
     RoutedRows rows = router_.route_rows(shard, needs_leaves(nodes));
     const auto create_state = [&]() -> SizedObject<SharedSegments> {
-      RowKeys keys(std::move(rows), source_.count_rows(shard), router_.get_tree_paths(), needs_leaves(nodes),
-                   list_histogram_indices(nodes), cache);
-      const auto created = std::make_shared<SharedSegments>(std::move(keys), list_table_indices(context, nodes),
-                                                            context.job->settings.get_class_count());
+      RowKeys keys(std::move(rows), router_.get_tree_paths(), needs_leaves(nodes), list_histogram_indices(nodes));
+      const auto created =
+          std::make_shared<SharedSegments>(source_.count_rows(shard), std::move(keys),
+                                           list_table_indices(context, nodes), context.job->settings.get_class_count());
       return {created, created->estimated_bytes};
     };
     state = nodes.is_shared ? cache.find_or_create_object<SharedSegments>(key, create_state) : create_state().object;
@@ -300,7 +281,7 @@ std::shared_ptr<const RowSegments> NodeCounter::get_segments(RowRange shard, con
     if (!state->charge) cache.erase_entry(key);
   };
   // No other task helps with unshared segments, so idle threads do.
-  const size_t thread_count = nodes.is_shared ? 1 : 1 + state->block_count / kBlocksPerThread;
+  const size_t thread_count = nodes.is_shared ? 1 : 1 + state->segments.get_block_count() / kBlocksPerThread;
   context.task_runner->run_parallel(thread_count, [&](size_t /*index*/) { state->build_segments(charge_memory); });
   return {state, &state->segments};
 }

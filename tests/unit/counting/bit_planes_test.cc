@@ -77,6 +77,20 @@ TEST_P(BitPlanesTest, EncodesAllRowsThatAreNotIgnored) {
   EXPECT_THROW(decode_plane(truncated_reader, decoded), Error);
 }
 
+TEST_P(BitPlanesTest, DecodesLongRunsOfZerosOnesAndLiterals) {
+  Plane plane(1000);
+  for (size_t index = 0; index < plane.size(); ++index)
+    plane[index] = std::array<uint64_t, 3>{0, UINT64_MAX, random_()}[index / 75 % 3];
+  ByteWriter writer;
+  encode_plane(plane, {}, writer);
+  const Bytes encoded = writer.take_bytes();
+  Plane decoded(plane.size(), 1);
+  ByteReader reader(encoded);
+  decode_plane(reader, decoded);
+  EXPECT_TRUE(reader.is_at_end());
+  EXPECT_EQ(decoded, plane);
+}
+
 TEST_P(BitPlanesTest, RoutesRowsByRangesCategoriesAndMissingValues) {
   constexpr uint16_t kMissingBin = 40'009;
   for (uint32_t index = 0; index < 48; ++index) {

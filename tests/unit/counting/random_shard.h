@@ -60,8 +60,15 @@ inline std::vector<uint64_t> count_segment_rows(const SegmentInput& input, uint3
 }
 
 inline RowSegments build_segments(const SegmentInput& input) {
-  RowSegments segments(input);
-  for (size_t index = segments.get_block_count(); index-- > 0;) segments.select_block(input, index);
+  RowSegments segments(input.row_classes.size(), input);
+  for (size_t index = segments.get_block_count(); index-- > 0;) {
+    const auto select_rows = [rows = segments.get_block_rows(index)](auto values) {
+      return values.empty() ? values : values.subspan(rows.begin, rows.size());
+    };
+    segments.select_block({select_rows(input.row_classes), select_rows(input.row_nodes), input.histogram_indices,
+                           input.table_indices, input.class_count, select_rows(input.narrow_row_nodes)},
+                          index);
+  }
   segments.lay_out_segments(input);
   return segments;
 }
