@@ -211,7 +211,7 @@ std::unique_ptr<uint16_t[]> append_runs(std::span<const uint16_t> tables, std::v
     size_bytes += get_offset_bytes(runs.back());
   }
   auto memory = std::make_unique_for_overwrite<uint16_t[]>(hwy::DivCeil(size_bytes, sizeof(uint16_t)));
-  uint16_t* next = memory.get();
+  auto* next = reinterpret_cast<std::byte*>(memory.get());
   for (TableRun& run : runs) {
     const auto store_offsets = [&]<typename Offset>(const Offset*& offsets) {
       HWY_EXPORT_T(kWriteOffsets, write_offsets<Offset>);
@@ -220,7 +220,7 @@ std::unique_ptr<uint16_t[]> append_runs(std::span<const uint16_t> tables, std::v
       offsets = reinterpret_cast<Offset*>(next);
     };
     std::visit(store_offsets, run.offsets);
-    next += get_offset_bytes(run) / sizeof(uint16_t);
+    next += get_offset_bytes(run);
   }
   return memory;
 }
