@@ -8,6 +8,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Binning](binning.md)
 - [Exact freezing](exact-freezing.md)
 - [Counting](counting.md)
+- [Counting prepared blocks](prepared-counting.md)
 - [Count encoding](count-encoding.md)
 - [The class layout and the statistic interface](statistic-interface.md)
 - [Tile shape and shard state](tile-shape.md)

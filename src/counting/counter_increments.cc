@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <type_traits>
 #include <utility>
 #include <variant>
 
@@ -63,11 +62,15 @@ HWY_INLINE Index* append_vector(Tag tag, hn::Vec<Tag> indices, hn::Vec<Tag> sign
     return end + hn::Lanes(tag);
   }
   const auto is_counted = hn::Gt(signs, hn::Set(tag, -1));
-  if constexpr (sizeof(Index) == 2 && hn::MaxLanes(Tag()) == 8) {
-    hn::StoreU(compress_lanes(tag, indices, hn::BitsFromMask(tag, is_counted)), tag, output);
-  } else {
-    hn::StoreU(hn::Compress(indices, is_counted), tag, output);
+  if constexpr (sizeof(Index) == 2 && hn::MaxLanes(Tag()) == 16) {
+    const hn::Half<Tag> half_tag;
+    const uint64_t bits = hn::BitsFromMask(tag, is_counted);
+    hn::StoreU(compress_lanes(half_tag, hn::LowerHalf(half_tag, indices), bits & 0xFF), half_tag, output);
+    hn::StoreU(compress_lanes(half_tag, hn::UpperHalf(half_tag, indices), bits >> 8), half_tag,
+               output + hwy::PopCount(bits & 0xFF));
+    return end + hwy::PopCount(bits);
   }
+  hn::StoreU(hn::Compress(indices, is_counted), tag, output);
   return end + hn::CountTrue(tag, is_counted);
 }
 
@@ -77,8 +80,8 @@ HWY_INLINE Index* append_group_indices(std::span<const uint16_t> bins, const Off
                                        const CounterTables& layout, Index* end) {
   const uint32_t stride = layout.stride;
   const uint32_t skipped_bin = layout.skipped_bin;
-  const std::conditional_t<kSkipsRows && sizeof(Index) == 2, CompressTag<int16_t>, hn::CappedTag<int16_t, kGroupSize>>
-      tag;
+  // Older targets compress 16-bit lanes in two halves of eight.
+  const hn::CappedTag<int16_t, HWY_TARGET <= HWY_AVX3_DL ? kGroupSize : 16> tag;
   const hn::RepartitionToWide<decltype(tag)> word_tag;
   const auto copies =
       hn::Mul(hn::And(hn::Iota(tag, 0), hn::Set(tag, kCounterCopyCount - 1)), hn::Set(tag, layout.copy_stride));
