@@ -31,12 +31,14 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [From Parquet pages to bins](parquet-to-bins.md)
 - [Cold worker-local Parquet](local-parquet.md)
 - [Many small Parquet files](small-files.md)
+- [Footers and file lists of very many files](footer-batches.md)
 - [Reading Delta Lake and Iceberg tables](reading-tables.md)
 - [Resolving an Iceberg snapshot](iceberg-resolver.md)
 - [Reading CSV by row range](csv-reading.md)
 - [One viewer for each path](path-viewer.md)
 - [Noticing a changed input file](input-versions.md)
 - [Reading from a throttled S3](s3-throttling.md)
+- [The CPU time and the number of requests to S3](s3-reads.md)
 - [AWS profiles: keys, processes and endpoints](aws-profiles.md)
 - [The SDK's credential chain does not replace our provider](aws-credential-chain.md)
 - [Only process isolation bounds the workers that a crashing file ends](reader-isolation.md)
