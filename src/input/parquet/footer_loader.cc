@@ -98,7 +98,8 @@ std::optional<FooterLoader::Batch> FooterLoader::read_batch(Range file_indices) 
       files_.read_file(file_indices.begin + index, [&](const FileReader& reader) {
         batch[index] = read_parquet_footer(reader, FooterCaching::kFind);
       });
-      if ((size_bytes += batch[index].chunks.estimate_memory_bytes()) > max_size_bytes) has_large_footers_ = true;
+      size_bytes += batch[index].chunks.estimate_memory_bytes();
+      if (size_bytes > max_size_bytes) has_large_footers_ = true;
     });
   } catch (const Error&) {
     return std::nullopt;  // The file's own reader reports it.
