@@ -121,28 +121,9 @@ HWY_AFTER_NAMESPACE();
 namespace exactsplit {
 namespace {
 
-// An encoded plane is a tag for each word, and then the literal words.
-enum class WordTag : uint8_t { kZeros, kOnes, kLiteral };
-constexpr size_t kTagBits = 2;
-constexpr size_t kTagsPerByte = 4;
-
-size_t count_tag_bytes(size_t word_count) { return (word_count + kTagsPerByte - 1) / kTagsPerByte; }
-
-constexpr size_t kGroupWordCount = sizeof(uint64_t) * kTagsPerByte;
-
-// Decodes kGroupWordCount `words` and returns true if their `tags` are equal and valid.
-bool decode_uniform_group(const char* tags, ByteReader& reader, std::span<uint64_t> words) {
-  uint64_t group_tags = 0;
-  std::memcpy(&group_tags, tags, sizeof(group_tags));
-  const auto tag = static_cast<WordTag>(group_tags & 3);
-  if (group_tags != std::rotl(group_tags, kTagBits) || tag > WordTag::kLiteral) return false;
-  if (tag == WordTag::kLiteral) {
-    std::memcpy(words.data(), reader.read_raw(words.size_bytes()).data(), words.size_bytes());
-  } else {
-    std::ranges::fill(words, tag == WordTag::kOnes ? UINT64_MAX : 0);
-  }
-  return true;
-}
+// Each chunk of an encoded plane is a tag, and then its words if it is literal.
+enum class ChunkTag : uint8_t { kZeros, kOnes, kLiteral };
+constexpr size_t kChunkBytes = kChunkWordCount * sizeof(uint64_t);
 
 }  // namespace
 
@@ -182,38 +163,29 @@ void expand_plane(ByteView bits, std::span<const uint64_t> mask, std::span<uint6
 }
 
 void encode_plane(std::span<const uint64_t> plane, std::span<const uint64_t> ignored_rows, ByteWriter& writer) {
-  Bytes tags(count_tag_bytes(plane.size()), '\0');
-  ByteWriter literals;
-  for (size_t index = 0; index < plane.size(); ++index) {
-    const uint64_t ignored = ignored_rows.empty() ? 0 : ignored_rows[index];
-    WordTag tag = WordTag::kLiteral;
-    if ((plane[index] & ~ignored) == 0) {
-      tag = WordTag::kZeros;
-    } else if ((plane[index] | ignored) == UINT64_MAX) {
-      tag = WordTag::kOnes;
-    } else {
-      literals.write_fixed(plane[index]);
+  for (size_t first_word = 0; first_word < plane.size(); first_word += kChunkWordCount) {
+    uint64_t ones = 0;
+    uint64_t zeros = 0;
+    for (size_t index = first_word; index < first_word + kChunkWordCount; ++index) {
+      const uint64_t rows = ignored_rows.empty() ? UINT64_MAX : ~ignored_rows[index];
+      ones |= plane[index] & rows;
+      zeros |= ~plane[index] & rows;
     }
-    char& byte = tags[index / kTagsPerByte];
-    byte = static_cast<char>(byte | static_cast<int>(tag) << index % kTagsPerByte * kTagBits);
+    const ChunkTag tag = ones == 0 ? ChunkTag::kZeros : (zeros == 0 ? ChunkTag::kOnes : ChunkTag::kLiteral);
+    writer.write_fixed(static_cast<uint8_t>(tag));
+    if (tag == ChunkTag::kLiteral) writer.write_raw({reinterpret_cast<const char*>(&plane[first_word]), kChunkBytes});
   }
-  writer.write_raw(tags);
-  writer.write_raw(literals.take_bytes());
 }
 
 void decode_plane(ByteReader& reader, std::span<uint64_t> plane) {
-  const ByteView tags = reader.read_raw(count_tag_bytes(plane.size()));
-  for (size_t index = 0; index < plane.size(); ++index) {
-    // In treatment order, most planes consist of long runs of one tag.
-    if (index % kGroupWordCount == 0 && index + kGroupWordCount <= plane.size() &&
-        decode_uniform_group(&tags[index / kTagsPerByte], reader, plane.subspan(index, kGroupWordCount))) {
-      index += kGroupWordCount - 1;
-      continue;
+  for (size_t first_word = 0; first_word < plane.size(); first_word += kChunkWordCount) {
+    const auto tag = static_cast<ChunkTag>(reader.read_fixed<uint8_t>());
+    if (tag > ChunkTag::kLiteral) throw_internal("cannot decode a plane: word_index={} has an invalid tag", first_word);
+    if (tag == ChunkTag::kLiteral) {
+      std::memcpy(&plane[first_word], reader.read_raw(kChunkBytes).data(), kChunkBytes);
+    } else {
+      std::fill_n(&plane[first_word], kChunkWordCount, tag == ChunkTag::kOnes ? UINT64_MAX : 0);
     }
-    const auto tag =
-        static_cast<WordTag>(static_cast<uint8_t>(tags[index / kTagsPerByte]) >> index % kTagsPerByte * kTagBits & 3);
-    if (tag > WordTag::kLiteral) throw_internal("cannot decode a plane: word_index={} has an invalid tag", index);
-    plane[index] = tag == WordTag::kLiteral ? reader.read_fixed<uint64_t>() : (tag == WordTag::kOnes ? UINT64_MAX : 0);
   }
 }
 

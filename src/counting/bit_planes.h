@@ -32,7 +32,7 @@ Bytes compress_plane(std::span<const uint64_t> plane, std::span<const uint64_t> 
 // nothing, if `bits` has the wrong size.
 void expand_plane(ByteView bits, std::span<const uint64_t> mask, std::span<uint64_t> plane);
 
-// Appends `plane`. A word whose bits are all equal takes 2 bits. The rows in `ignored_rows`, which may be empty, decode
+// Appends `plane`. A chunk whose bits are all equal takes one byte. The rows in `ignored_rows`, which may be empty, decode
 // to any value.
 void encode_plane(std::span<const uint64_t> plane, std::span<const uint64_t> ignored_rows, ByteWriter& writer);
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <functional>
+#include <set>
 #include <utility>
 
 namespace exactsplit {
@@ -24,6 +25,26 @@ void read_chunks(const BinSource& source, RowRange shard, const ManifestColumn& 
     }
   });
   if (row % kChunkRowCount != 0) consume(chunk, count_plane_words(row) - kChunkWordCount);
+}
+
+// Returns paths with the same rows, in which a parent replaces two siblings. A whole level becomes one empty path.
+std::vector<NodePath> merge_paths(const TreePaths& tree, std::span<const uint32_t> node_indices) {
+  std::set<uint32_t> codes;
+  for (const uint32_t index : node_indices) codes.insert(tree.get_path(index).code);
+  std::vector<NodePath> paths;
+  for (uint32_t length = tree.get_path(node_indices.front()).length; !codes.empty(); --length) {
+    const uint32_t last_bit = uint32_t{1} << length >> 1;
+    std::set<uint32_t> parent_codes;
+    for (const uint32_t code : codes) {
+      if (length > 0 && codes.contains(code ^ last_bit)) {
+        parent_codes.insert(code & ~last_bit);
+      } else {
+        paths.push_back({code, length});
+      }
+    }
+    codes = std::move(parent_codes);
+  }
+  return paths;
 }
 
 }  // namespace
@@ -56,12 +77,12 @@ std::vector<uint32_t> LevelSplitter::list_node_numbers(std::span<const uint32_t>
 
 BitPlane LevelSplitter::find_rows(std::span<const uint32_t> node_indices) const {
   BitPlane rows(word_count_);
-  if (node_indices.size() <= kMaxMaskedNodeCount) {
+  if (const std::vector<NodePath> paths = merge_paths(tree_, node_indices); paths.size() <= kMaxMaskedNodeCount) {
     // The words of all planes stay in the L1 cache.
     constexpr size_t kBatchWordCount = 16 * kChunkWordCount;
     for (size_t word = 0; word < word_count_; word += kBatchWordCount) {
       const std::span batch = std::span(rows).subspan(word, std::min(kBatchWordCount, word_count_ - word));
-      for (const uint32_t index : node_indices) add_node_rows(paths_, tree_.get_path(index), word, batch);
+      for (const NodePath path : paths) add_node_rows(paths_, path, word, batch);
     }
     return rows;
   }

@@ -13,6 +13,8 @@
 namespace exactsplit {
 namespace {
 
+constexpr std::string_view kReplyType = "paths_reply";
+
 using NodesByDepth = std::map<uint32_t, std::vector<uint32_t>>;
 
 Bytes encode_nodes(std::span<const uint32_t> node_indices) {
@@ -146,7 +148,7 @@ ShardRouter::ShardRouter(const BinSource& source, TreePointer tree)
       split_registration_(exchange_.register_handler(split_method_, std::bind_front(&ShardRouter::serve_split, this))) {
 }
 
-ShardRouter::~ShardRouter() = default;
+ShardRouter::~ShardRouter() { cache_.erase_entries_with_prefix(source_.get_state_prefix(kReplyType)); }
 
 CacheKey ShardRouter::get_paths_key(RowRange shard) const { return source_.get_state_key("paths", shard); }
 
@@ -261,7 +263,17 @@ RoutedRows ShardRouter::route_rows(RowRange shard, bool needs_leaves) {
   return rows;
 }
 
+// Most holders lack the same splits.
 Bytes ShardRouter::serve_paths(RowRange shard, ByteView argument) {
+  CacheKey key = source_.get_state_key(kReplyType, shard);
+  key.name += argument;
+  return *cache_.find_or_create_object<const Bytes>(key, [&]() -> SizedObject<const Bytes> {
+    const auto reply = std::make_shared<const Bytes>(encode_paths(shard, argument));
+    return {reply, reply->capacity() + key.name.size()};
+  });
+}
+
+Bytes ShardRouter::encode_paths(RowRange shard, ByteView argument) {
   const NodesByDepth nodes = decode_nodes(tree_.get_tree(), argument);
   const RoutedRows rows = route_rows(shard, /*needs_leaves=*/true);
   ByteWriter writer;

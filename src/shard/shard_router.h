@@ -59,6 +59,7 @@ class ShardRouter {
   void apply_level(RowRange shard, const RowPaths& paths, LevelUpdate& level, ShardPaths& target) const;
   void apply_member_reply(RowRange shard, const RowPaths& paths, ByteView reply, Update& update) const;
   [[nodiscard]] Bytes serve_paths(RowRange shard, ByteView argument);
+  [[nodiscard]] Bytes encode_paths(RowRange shard, ByteView argument);
   [[nodiscard]] std::optional<Bytes> serve_split(RowRange shard, ByteView argument) const;
 
   const BinSource& source_;

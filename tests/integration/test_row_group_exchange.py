@@ -85,15 +85,14 @@ def test_fixed_splits_are_routed_in_row_groups(workers, job_path):
     assert run_job(workers[0], job, WORKER_COUNT)[0] == run_job(workers[0], job, 1)[0]
 
 
-def test_prepare_moves_blocks_and_a_repeated_search_needs_no_anchors(workers, job_path):
-    job = create_local_job(workers[0], job_path, {})
+@pytest.mark.parametrize("variant", ["guess", "strata"])
+def test_prepare_moves_blocks_and_stores_the_sums_that_spare_a_search_the_anchors(workers, job_path, variant):
+    job = create_local_job(workers[0], job_path, VARIANTS[variant])
     _, details, report = run_job(workers[0], job, WORKER_COUNT, kind="prepare")
     assert report["block_bytes_sent"] > ROW_COUNT * FEATURE_COUNT / 4
-    job = cite_manifest(job, details)
-    policy, details, first_report = run_job(workers[0], job, WORKER_COUNT)
-    other_policy, other_details, report = run_job(workers[0], job, WORKER_COUNT)
+    job = cite_manifest(job, details) | {"tree": {"max_depth": 1}}
+    policy, details, report = run_job(workers[0], job, WORKER_COUNT)
+    assert report["block_bytes_sent"] == 0
+    assert report["bytes_sent"] < 2 * ROW_COUNT  # Anchors take 2 bytes for each row and holder.
+    other_policy, other_details, _ = run_job(workers[0], job, 1)
     assert (other_policy, other_details["data_fingerprint"]) == (policy, details["data_fingerprint"])
-    assert first_report["block_bytes_sent"] == report["block_bytes_sent"] == 0
-    # The anchors of two holders. Of the few column groups, another may have none.
-    anchor_bytes = 2 * 2 * ROW_COUNT * (WORKER_COUNT - 1) / WORKER_COUNT
-    assert first_report["bytes_sent"] - report["bytes_sent"] > anchor_bytes

@@ -65,6 +65,11 @@ class PrepareProgram final : public StagedProgram {
     if (const std::string output = parse_parameters(context_.parameters); !output.empty())
       archive_uri_ =
           get_archive_uri(output, context_.job->manifest ? *context_.job->manifest : manifest.compute_digest());
+    std::vector<std::string> stratum_texts;
+    for (const auto& [text, counts] : freezing_.get_stratum_counts()) {
+      if (text) stratum_texts.push_back(*text);
+    }
+    source_.set_stratum_texts(std::move(stratum_texts));
     return create_prepare_step(source_, manifest.select_columns(context_.job->columns), archive_uri_,
                                {manifest_progress_, 1});
   }

@@ -4,6 +4,7 @@
 #include <future>
 #include <map>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "blocks/block_archive.h"
@@ -14,6 +15,7 @@
 #include "jobs/apply/output_timeout.h"
 #include "model/job.h"
 #include "shard/block_transfer.h"
+#include "shard/column_sums.h"
 #include "step/counter_step.h"
 
 namespace exactsplit {
@@ -72,13 +74,14 @@ void run_uploads(const std::string& uri, const Volume& volume, const std::vector
 // Uploads one shard's blocks while the next is prepared.
 class PrepareBuilder final : public PartialBuilder {
  public:
-  // `archive` may be null.
-  PrepareBuilder(const BinSource& source, BlockTransfer& transfer, const PrepareTile& tile, BlockArchive* archive,
-                 const std::string& archive_uri)
+  // `column_sums` and `archive` may be null.
+  PrepareBuilder(const BinSource& source, BlockTransfer& transfer, const ColumnSums* column_sums,
+                 const PrepareTile& tile, BlockArchive* archive, const std::string& archive_uri)
       : source_(source),
         blocks_(*source.get_context().blocks),
         tile_(tile),
         fetcher_(transfer, tile.columns),
+        column_sums_(column_sums),
         archive_(archive),
         archive_uri_(archive_uri) {}
 
@@ -87,6 +90,7 @@ class PrepareBuilder final : public PartialBuilder {
     if (is_tile_skipped(source_, tile_)) return std::nullopt;
     for (const ManifestColumn* column : tile_.columns) source_.prefetch_column(shard, *column);
     fetcher_.request_blocks(shard, next_shard);
+    if (column_sums_ != nullptr) column_sums_->prefetch_anchors(shard, next_shard, tile_.columns);
     const auto prepare_blocks = [&] {
       fetcher_.receive_blocks();
       for (const ManifestColumn* column : tile_.columns) source_.prepare_blocks(shard, *column);
@@ -105,6 +109,9 @@ class PrepareBuilder final : public PartialBuilder {
       if (block.key.column_group != kNoColumnGroup || tile_.layout.group_index == 0)
         counted_blocks_.push_back(std::move(block));
     }
+    const auto has_blocks = [&](const ManifestColumn* column) { return source_.has_blocks(shard, *column); };
+    if (column_sums_ != nullptr && std::ranges::all_of(tile_.columns, has_blocks))
+      std::ignore = column_sums_->compute_sums(shard, tile_.columns);
     return std::nullopt;
   }
 
@@ -156,6 +163,7 @@ class PrepareBuilder final : public PartialBuilder {
   JobBlocks& blocks_;
   const PrepareTile& tile_;
   BlockFetcher fetcher_;
+  const ColumnSums* column_sums_;
   BlockArchive* archive_;
   const std::string& archive_uri_;
   bool has_shards_ = false;
@@ -172,7 +180,11 @@ class PrepareStep final : public Step {
         archive_uri_(std::move(archive_uri)),
         archive_(archive_uri_.empty() ? nullptr : source.get_context().blocks->open_archive(archive_uri_)),
         progress_(progress),
-        transfer_(source, "prepare", {columns.begin(), columns.end()}) {}
+        transfer_(source, "prepare", {columns.begin(), columns.end()}) {
+    // A holder that knows its fingerprint sums spares each search the anchors, which exceed all of its other traffic.
+    if (source.get_context().cluster.row_group_width > 1)
+      column_sums_.emplace(source, std::vector(columns.begin(), columns.end()));
+  }
 
   [[nodiscard]] StepLayout get_layout() const override {
     StepLayout layout{"blocks", {}, progress_.begin, progress_.end};
@@ -188,7 +200,7 @@ class PrepareStep final : public Step {
 
   std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) override {
     const PrepareTile& tile = tiles_.at(task.tile_index);
-    return std::make_unique<PrepareBuilder>(source_, transfer_, tile,
+    return std::make_unique<PrepareBuilder>(source_, transfer_, column_sums_ ? &*column_sums_ : nullptr, tile,
                                             tile.layout.is_second_copy ? nullptr : archive_.get(), archive_uri_);
   }
 
@@ -218,6 +230,7 @@ class PrepareStep final : public Step {
   const std::shared_ptr<BlockArchive> archive_;
   const ProgressRange progress_;
   BlockTransfer transfer_;
+  std::optional<ColumnSums> column_sums_;
 };
 
 }  // namespace

@@ -19,7 +19,7 @@ struct PreparedTotals {
 };
 
 // Returns a step that gives the holders of each column group its blocks, and uploads them to `archive_uri` unless that
-// is empty. `columns` is not empty. The referenced objects must outlive the step.
+// is empty. `columns` is not empty, and in name order. The referenced objects must outlive the step.
 std::unique_ptr<Step> create_prepare_step(const BinSource& source, const std::vector<const ManifestColumn*>& columns,
                                           const std::string& archive_uri, ProgressRange progress);
 

@@ -61,8 +61,10 @@ TEST_P(BitPlanesTest, ExpandsExactlyTheCompressedBits) {
 }
 
 TEST_P(BitPlanesTest, EncodesAllRowsThatAreNotIgnored) {
-  const Plane plane = generate_plane(301, random_);
+  Plane plane = generate_plane(30 * kChunkWordCount, random_);
   const Plane ignored_rows = generate_plane(plane.size(), random_);
+  for (size_t index = 0; index < 20 * kChunkWordCount; ++index)
+    plane[index] = index < 100 ? plane[index] & ignored_rows[index] : plane[index] | ~ignored_rows[index];
   ByteWriter writer;
   encode_plane(plane, ignored_rows, writer);
   const Bytes encoded = writer.take_bytes();
