@@ -32,8 +32,8 @@ Bytes compress_plane(std::span<const uint64_t> plane, std::span<const uint64_t> 
 // nothing, if `bits` has the wrong size.
 void expand_plane(ByteView bits, std::span<const uint64_t> mask, std::span<uint64_t> plane);
 
-// Appends `plane`. A chunk whose bits are all equal takes one byte. The rows in `ignored_rows`, which may be empty, decode
-// to any value.
+// Appends `plane`. A chunk whose bits are all equal takes one byte. The rows in `ignored_rows`, which may be empty,
+// decode to any value.
 void encode_plane(std::span<const uint64_t> plane, std::span<const uint64_t> ignored_rows, ByteWriter& writer);
 
 // Reads a result of encode_plane. Throws kInternal if it is malformed, or not of the size of `plane`.

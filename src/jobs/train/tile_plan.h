@@ -12,8 +12,8 @@
 
 namespace exactsplit {
 
-// Row classes, nodes, segments and anchors.
-inline constexpr uint64_t kShardStateBytesPerRow = 24;
+// A member's own classes, orders, paths, segments and anchors.
+inline constexpr uint64_t kShardStateBytesPerRow = 12;
 // RowAmounts and SummedRows, if every row has an amount and a weight.
 inline constexpr uint64_t kSumStateBytesPerRow = 32;
 
