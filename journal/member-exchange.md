@@ -30,7 +30,7 @@ live task, whose error nobody reports, and the step would hang.
 - With a filter, a second holder exported a block by reading the classes, which it cannot. Its error ended the epoch. Now any `kUnavailable` about another
   member's shard only declines the request, which also covers a block that turns out corrupt.
 - A connection kept its last batch of frames while it was idle. That only wasted memory until replies were charged to a window.
-- Two threads that shared a shard's segments read the block count while a third replaced the vector. One of about 20 runs of the job tests threw `bad_alloc`.
+- Two threads that shared a shard's segments read the block count while a third replaced the vector. The job tests occasionally threw `bad_alloc`.
 
 ## Price
 

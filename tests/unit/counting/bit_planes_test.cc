@@ -80,7 +80,7 @@ TEST_P(BitPlanesTest, EncodesAllRowsThatAreNotIgnored) {
 }
 
 TEST_P(BitPlanesTest, DecodesLongRunsOfZerosOnesAndLiterals) {
-  Plane plane(1000);
+  Plane plane(64 * kChunkWordCount);
   for (size_t index = 0; index < plane.size(); ++index)
     plane[index] = std::array<uint64_t, 3>{0, UINT64_MAX, random_()}[index / 75 % 3];
   ByteWriter writer;
