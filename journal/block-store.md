@@ -77,9 +77,19 @@ group, and reported 1.70 bytes a cell instead of 1.33.
 In a grid, the member that freezes a column is rarely its holder. Its blocks stay in memory, so that they cannot take the room of
 the holder's.
 
+Without a cluster, on 4 workers x 2 threads and 3M x 602 realistic cells in Snappy files, with a stored manifest, `prepare` took 1.55 to
+2.7 s in 9 runs, and release 0.5.0's search 2.8 to 6.1 s between them. With second copies it read the input twice, and took 3.1 s in one run. The
+search that follows took 2.3 to 3.4 s: this input is too small for a guess, so it makes six passes.
+
+A temporary worker keeps no copy in its own memory of a block that it reads from the page cache. That took the first pass from 1.1 to
+0.6 s, and each later one from 0.25 to 0.4 s, so it is a gain up to about four passes. One run each.
+
 ## Shared storage
 
 An object has one stripe's blocks of one column group, about 3 MB, and its name includes a hash of their keys. A worker lists each
 stripe once. A catalog of all objects would have millions of entries, and fixed names would let two feature lists or two cuts of a
 stripe overwrite each other. The accepting worker looks up the location in the cluster's store, so a job costs one more listing, not
 one for each member.
+
+With MinIO over loopback on the same 8 CPUs, 2 workers x 2 threads built and uploaded those 2.4 GB in 7.3 s, and others downloaded them in
+3.9 s. A search by new workers took 9.2 s, against 6.8 s from Parquet files in memory. It was not compared with Parquet on S3.

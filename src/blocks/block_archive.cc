@@ -9,6 +9,7 @@
 
 #include "blocks/segment_format.h"
 #include "common/hash.h"
+#include "input/io/read_statistics.h"
 
 namespace exactsplit {
 namespace {
@@ -34,6 +35,7 @@ std::string get_object_name(std::span<const BlockKey> keys) {
 }
 
 bool is_ready(const auto& future, std::chrono::seconds timeout = {}) {
+  const InputWaitScope wait_scope;
   return future.wait_for(timeout) == std::future_status::ready;
 }
 

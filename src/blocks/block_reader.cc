@@ -3,6 +3,8 @@
 #include <memory>
 #include <utility>
 
+#include "input/io/read_statistics.h"
+
 namespace exactsplit {
 namespace {
 
@@ -43,6 +45,7 @@ SharedBuffer BlockReader::read_block(const BlockLocation& location, IoMode mode,
   lock.lock();
   start_prefetches(cache);
   lock.unlock();
+  const InputWaitScope wait_scope;
   if (result.wait_for(kReadTimeout) == std::future_status::ready) return result.get();
   lock.lock();
   stalled_read_ = std::move(result);

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "blocks/segment_file.h"
+#include "input/io/read_statistics.h"
 
 namespace exactsplit {
 namespace {
@@ -138,7 +139,9 @@ BlockInsertion BlockStore::insert_block(BlockUsage& usage, const BlockKey& key, 
   if (find_and_use(usage, entry.id) || !accepts_block(content->size())) return {};
   const Clock::time_point start_time = Clock::now();
   const uint64_t written_bytes = statistics_.written_bytes;
+  std::optional<InputWaitScope> wait_scope(std::in_place);
   const bool has_room = write_finished_.wait_for(lock, timeout, has_queue_room);
+  wait_scope.reset();
   const Clock::duration wait_time = Clock::now() - start_time;
   if (!has_room) check_write_progress(wait_time, written_bytes);
   return {has_room && !find_and_use(usage, entry.id) && queue_write(usage, entry, content, label), wait_time};
@@ -267,6 +270,7 @@ void BlockStore::wait_for_writes(std::chrono::nanoseconds timeout) {
       completions.push_back(promise->get_future());
   }
   lock.unlock();
+  const InputWaitScope wait_scope;
   for (const std::future<void>& completion : completions) completion.wait_until(start_time + timeout);
   lock.lock();
   check_write_progress(Clock::now() - start_time, written_bytes);

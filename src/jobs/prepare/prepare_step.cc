@@ -12,6 +12,7 @@
 #include "common/canonical_json.h"
 #include "common/io_task_runner.h"
 #include "input/dataset.h"
+#include "input/io/read_statistics.h"
 #include "jobs/apply/output_timeout.h"
 #include "model/job.h"
 #include "shard/block_transfer.h"
@@ -117,7 +118,7 @@ class PrepareBuilder final : public PartialBuilder {
 
   std::optional<Bytes> flush() override {
     if (!std::exchange(has_shards_, false)) return std::nullopt;
-    if (uploads_.valid()) uploads_.get();
+    wait_for_uploads();
     blocks_.wait_for_writes();
     for (const RecordedBlock& block : std::exchange(counted_blocks_, {})) {
       (blocks_.is_block_written(block.key) ? totals_.stored_bytes : totals_.unstored_bytes) += block.size_bytes;
@@ -127,11 +128,16 @@ class PrepareBuilder final : public PartialBuilder {
   }
 
  private:
+  void wait_for_uploads() {
+    const InputWaitScope wait_scope;
+    if (uploads_.valid()) uploads_.get();
+  }
+
   // Returns false if a block that must be uploaded is unreadable.
   bool try_start_uploads(std::vector<RecordedBlock>& recorded) {
     std::map<std::pair<std::string, uint32_t>, std::vector<RecordedBlock*>> objects;
     for (RecordedBlock& block : recorded) objects[{block.key.stripe, block.key.column_group}].push_back(&block);
-    if (uploads_.valid()) uploads_.get();
+    wait_for_uploads();
     std::erase_if(objects, [&](const auto& object) {
       std::vector<BlockKey> keys;
       keys.reserve(object.second.size());
