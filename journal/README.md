@@ -11,6 +11,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Counting prepared blocks](prepared-counting.md)
 - [Count encoding](count-encoding.md)
 - [The class layout and the statistic interface](statistic-interface.md)
+- [Amounts, weights and propensities as integer sums](sums.md)
 - [Tile shape and shard state](tile-shape.md)
 - [The streamed pass](streamed-pass.md)
 - [Guessing the tree](speculation.md)
@@ -23,6 +24,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Runner-ups and fixed splits](steering.md)
 - [A fingerprint that is finished with each tile](fingerprint.md)
 - [The class layout and the statistic interface](statistic-interface.md)
+- [Amounts, weights and propensities as integer sums](sums.md)
 
 ## Input
 

@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
+from deployment import Deployment
 from exactsplit import apply_policy, run_local_job
 from support.amounts import OUTCOME, create_logged_job, create_logged_table
 from support.jobs import replace_values, write_job
@@ -231,3 +232,39 @@ def test_earlier_release_refuses_jobs_and_policies(policy_path, tmp_path):
     for arguments in [*commands, ["show", policy_path], ["verify", policy_path.with_suffix(".bundle")]]:
         process = subprocess.run([os.environ["EXACTSPLIT_0_5_0"], *arguments], capture_output=True, text=True)
         assert process.returncode == 2 and "unknown key" in process.stderr, process.stderr
+
+
+@pytest.mark.skipif("EXACTSPLIT_0_5_0" not in os.environ, reason="EXACTSPLIT_0_5_0 does not name that release")
+def test_workers_of_earlier_release_do_not_harm_the_job(policy_path, tmp_path):
+    job = create_logged_job(input={"paths": [str(policy_path.parent / "data")]})
+    with Deployment(tmp_path) as deployment:
+        earlier_workers = [deployment.start_worker(program=os.environ["EXACTSPLIT_0_5_0"]) for _ in range(2)]
+        acceptor, _ = (deployment.start_worker() for _ in range(2))
+        api_path = acceptor.submit_job(job, worker_count=4)
+        for worker in (earlier_workers[0], acceptor):
+            assert worker.wait_for_result(api_path) == policy_path.read_bytes()
+
+
+def test_holders_get_amounts_of_files_that_they_cannot_read(tmp_path):
+    random = np.random.default_rng(0)
+    noise = {f"n{index}": random.normal(size=280_000).astype(np.float32) for index in range(24)}
+    table = create_logged_table(280_000, **noise)
+    job = create_logged_job(features=["x", "z", "channel", *noise], weight_column="weight")
+    job_path = write_job(
+        tmp_path, job, [table[first_row : first_row + 70_000] for first_row in range(0, 280_000, 70_000)]
+    )
+    expected = run_command("run", job_path, "--threads", 2).stdout.encode()
+    with Deployment(tmp_path) as deployment:
+        for path in sorted(tmp_path.glob("data/*")):
+            (tmp_path / path.stem / "data").mkdir(parents=True)
+            path.rename(tmp_path / path.stem / "data" / path.name)
+            worker = deployment.start_worker(
+                "--data-directory", tmp_path / path.stem, "--cache-directory", tmp_path / path.stem
+            )
+        job["input"] = {"paths": ["local://data"], "expected_row_count": 280_000}
+        job["input"]["inventory"] = worker.request_document("/v1/inventories", {"job": job})["digest"]
+        api_path = worker.submit_job(job, worker_count=4, parameters={"row_group_width": 4})
+        assert worker.wait_for_result(api_path) == expected
+        report = worker.request_document(api_path + "/report")
+        assert report["epochs"] == 1, report["plans"][-1]["phase"]
+        assert report["block_bytes_sent"] > 0
