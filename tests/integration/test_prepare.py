@@ -160,12 +160,12 @@ def test_shuffles_blocks_of_local_files_once(tmp_path, job_path, grid_disk_limit
         job_path.write_text(json.dumps(job))
         arguments = ["--cluster", workers[0].address, "--workers", 4, "--credentials", deployment.credentials_path]
         summary = prepare_job(job_path, *arguments)
-        assert summary["bytes_sent"] > 0.5 * summary["size_bytes"]
+        assert summary["block_bytes_sent"] > 0.5 * summary["size_bytes"]
         assert summary["unstored_bytes"] == 0
         assert [worker.stop_process() for worker in workers] == [0] * 4
         arguments[1] = [deployment.start_worker(*worker_options) for worker_options in reversed(options)][0].address
         repetition = prepare_job(job_path, *arguments)
-        assert (repetition["new_bytes"], repetition["bytes_sent"] < 0.05 * summary["size_bytes"]) == (0, True)
+        assert (repetition["new_bytes"], repetition["block_bytes_sent"]) == (0, 0)
         assert run_command("run", job_path, *arguments, "--report", tmp_path / "report.json").stdout == expected_policy
         assert json.loads((tmp_path / "report.json").read_text())["input_bytes_read"] < 0.3 * summary["size_bytes"]
 

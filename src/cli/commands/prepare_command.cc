@@ -35,7 +35,8 @@ void print_summary(const nlohmann::json& summary, const JobRequest& request, dou
   print_line(fmt::format("prepared {} rows of {} columns in {:.2f} s: {}, {:.2f} bytes a cell",
                          summary.at("row_count").dump(), summary.at("column_count").dump(), seconds,
                          get_size("size_bytes"), summary.at("size_bytes").get<double>() / std::max(cell_count, 1.0)));
-  print_line(fmt::format("new      {}, with {} sent between workers", get_size("new_bytes"), get_size("bytes_sent")));
+  print_line(
+      fmt::format("new      {}, and {} moved between workers", get_size("new_bytes"), get_size("block_bytes_sent")));
   if (summary.at("output").is_string())
     print_line(fmt::format("uploaded {} to {}", get_size("uploaded_bytes"), summary.value("output", "")));
   print_line("manifest " + summary.value("manifest", ""));
@@ -69,7 +70,8 @@ void prepare_blocks(const PrepareOptions& options) {
   const nlohmann::json status = run_job(client, request);
   write_run_report(client, status, options.report_path);
   nlohmann::json summary = nlohmann::json::parse(fetch_job_result(client, status));
-  summary["bytes_sent"] = client.request_json({.path = get_job_path(status.at("id"), "/report")}).at("bytes_sent");
+  summary["block_bytes_sent"] =
+      client.request_json({.path = get_job_path(status.at("id"), "/report")}).at("block_bytes_sent");
   if (options.prints_json) return print_json(summary);
   print_summary(summary, request, std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
 }
