@@ -11,6 +11,7 @@
 #include "input/cells/formatted_number.h"
 #include "input/csv/csv_header.h"
 #include "input/inventory/inspection_reservation.h"
+#include "input/paths/file_uri.h"
 #include "model/reader_rules.h"
 #include "model/text.h"
 
@@ -299,9 +300,15 @@ SharedBuffer CsvSource::load_group(size_t block_index, size_t group_index) {
   const auto select_group = [&](const auto& columns, size_t index) {
     return std::span(columns).subspan(index * group_size, std::min(group_size, columns.size() - index * group_size));
   };
+  // A file of one page is parsed again faster than its groups are written to disk, each with its own request.
+  constexpr uint64_t kMaxUnspilledFileBytes = 4096;
+  const InputFile& file = files_.get_inventory().files[block.file_index];
+  const bool is_tiny = file.size_bytes <= kMaxUnspilledFileBytes && block.bytes.size() <= kMaxUnspilledFileBytes &&
+                       !file.uri.starts_with(kS3Scheme);
+  const auto limit_policy = [&](SpillPolicy policy) { return is_tiny ? SpillPolicy::kNever : policy; };
   if (!can_keep_block(block)) {
     return cache_.insert_buffer(key, pack_group(parse_block(block, select_group(columns_, group_index))),
-                                SpillPolicy::kAllowed);
+                                limit_policy(SpillPolicy::kAllowed));
   }
   const std::vector<Bytes> encoded_columns = parse_block(block, columns_);
   // A second parse shows that groups were evicted without being spilled, which would recur for each column.
@@ -309,8 +316,8 @@ SharedBuffer CsvSource::load_group(size_t block_index, size_t group_index) {
       std::exchange(was_block_parsed_[block_index], 1) != 0 ? SpillPolicy::kAlways : SpillPolicy::kAllowed;
   SharedBuffer requested_group;
   for (size_t index = 0; index * group_size < columns_.size(); ++index) {
-    SharedBuffer group = cache_.insert_buffer(create_key(block_index, index),
-                                              pack_group(select_group(encoded_columns, index)), spill_policy);
+    SharedBuffer group = cache_.insert_buffer(
+        create_key(block_index, index), pack_group(select_group(encoded_columns, index)), limit_policy(spill_policy));
     if (index == group_index) requested_group = std::move(group);
   }
   return requested_group;
