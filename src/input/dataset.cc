@@ -458,10 +458,6 @@ Bytes Dataset::encode_column_rules(const std::string& column_name) const {
   writer.write_string(implementation_->shared_rules_digest_);
   writer.write_string(column_name);
   writer.write_fixed(implementation_->optional_columns_.contains(column_name));
-  // The checks of a partition column depend on the directories of all files, and on the job.
-  writer.write_string(implementation_->checked_partition_names_.contains(column_name)
-                          ? get_numbering_digest() + read_rules_digest_
-                          : "");
   writer.write_fixed(settings_->types.contains(column_name));
   writer.write_varint(static_cast<uint64_t>(rules.type.kind));
   writer.write_string(rules.type.date_format);
@@ -470,6 +466,10 @@ Bytes Dataset::encode_column_rules(const std::string& column_name) const {
   writer.write_varint(rules.missing_texts.size());
   for (const std::string& text : rules.missing_texts) writer.write_string(text);
   return writer.take_bytes();
+}
+
+bool Dataset::is_partition_column(const std::string& column_name) const {
+  return implementation_->checked_partition_names_.contains(column_name);
 }
 
 const StripeMap& Dataset::get_stripes() const {

@@ -75,8 +75,10 @@ class Dataset {
   [[nodiscard]] const InputStorage& get_storage() const;
   // With a RowIdentity and a column name, this determines the values and whether a read is refused.
   [[nodiscard]] const std::string& get_read_rules_digest() const { return read_rules_digest_; }
-  // The same for one column, without the rules of the others.
+  // The same for one column, without the rules of the others. Whether a read of a partition column is refused also
+  // depends on the other files.
   [[nodiscard]] Bytes encode_column_rules(const std::string& column_name) const;
+  [[nodiscard]] bool is_partition_column(const std::string& column_name) const;
   [[nodiscard]] uint32_t get_reader_version() const;
   [[nodiscard]] const NumberFormat& get_number_format() const;
   // Returns whether any file is on S3.

@@ -30,10 +30,12 @@ BlockTable::BlockTable(const JobContext& context, const PieceOrders& orders, boo
 
 BlockColumn BlockTable::describe_column(const ManifestColumn& column) const {
   if (column.sha256.empty()) throw_internal("cannot name the blocks of column {:?}: it has no digest", column.name);
+  const Dataset& dataset = *context_.dataset;
+  const std::string inventory = dataset.is_partition_column(column.name) ? dataset.get_numbering_digest() : "";
   return {&column,
-          compute_sha256(fmt::format("{}/{}/{}/{}/{}", kBlockFormat, kBinColumnFormat, get_name(column.kind),
-                                     column.sha256, context_.dataset->encode_column_rules(column.name))),
-          context_.dataset->get_column_group(column.name)};
+          compute_sha256(fmt::format("{}/{}/{}/{}/{}/{}", kBlockFormat, kBinColumnFormat, get_name(column.kind),
+                                     column.sha256, inventory, dataset.encode_column_rules(column.name))),
+          dataset.get_column_group(column.name)};
 }
 
 BlockKey BlockTable::get_key(const Piece& piece, RowRange rows, const BlockColumn& column, bool is_complete) const {

@@ -175,6 +175,22 @@ def test_row_groups_that_one_filter_skipped_are_read_for_another(worker, tmp_pat
     assert shares[-1] < 0.25
 
 
+def test_new_files_leave_blocks_of_files_that_are_partitioned_by_treatment(worker, tmp_path):
+    def write_night(night):
+        for index, offer in enumerate(["control", "a", "b"]):
+            rows = create_rows(70_000, night * 3 + index).drop_columns("offer")
+            write_rows(tmp_path / f"data/night={night}/offer={offer}/part.parquet", rows)
+
+    for night in range(3):
+        write_night(night)
+    job = freeze_job(worker, tmp_path)
+    check_job(worker, tmp_path, job)
+    write_night(3)
+    assert check_job(worker, tmp_path, job)[1] < 0.3
+    later_nights = {"input": {"filter": [{"column": "night", "op": ">", "value": 1}]}}
+    assert check_job(worker, tmp_path, job | later_nights)[1] < 0.05
+
+
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_random_jobs_on_shared_blocks_equal_reference(cluster, tmp_path, seed):
     random = np.random.default_rng(seed)

@@ -152,7 +152,7 @@ def test_new_empty_file_without_feature_is_refused_only_by_earlier_reader_versio
 
 
 def test_shifted_shards_need_no_room_for_second_copy_of_bins(tmp_path):
-    job = json.loads(generate_job(tmp_path, 980_000, 100, "--files", 7).read_text())
+    job = json.loads(generate_job(tmp_path, 1_260_000, 100, "--files", 9).read_text())
     options = ("--threads", 2, "--memory-limit", "512MiB", "--disk-limit", 0)
     with Cluster(tmp_path / "cluster", 1, options) as cluster:
         job |= {"input": {"paths": ["data"]}, "tree": {"max_depth": 2}}

@@ -1,0 +1,139 @@
+#include "shard/bin_source.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include "blocks/job_blocks.h"
+#include "input/dataset.h"
+#include "input/inspection/file_inspection.h"
+#include "input/stripe_map.h"
+#include "model/job.h"
+#include "unit/jobs/simulated_cluster.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kRowCount = 2 * kMaxStripeRows + 70'001;
+constexpr RowRange kAllRows{0, kRowCount};
+
+// One worker's state for a job on three stripes.
+struct BlockWorker {
+  explicit BlockWorker(uint64_t cache_bytes = uint64_t{64} << 20) : cache({.memory_bytes = cache_bytes}) {}
+
+  // Returns the bins of the rows that `shard` stands for in file order, without any block.
+  [[nodiscard]] std::vector<uint16_t> bin_input(const BinSource& source, RowRange shard,
+                                                const ManifestColumn& binned_column) const {
+    std::vector<uint16_t> bins;
+    const auto add_values = [&](auto values) {
+      for (const double value : values) {
+        bins.push_back(std::isnan(value)
+                           ? binned_column.get_missing_bin()
+                           : std::ranges::lower_bound(binned_column.edges, value) - binned_column.edges.begin());
+      }
+    };
+    for (const RowRange rows : source.list_input_ranges(shard))
+      dataset.read_numbers(binned_column.name, rows,
+                           [&](uint64_t, NumericBatch batch) { std::visit(add_values, batch); });
+    return bins;
+  }
+
+  TaskRunner task_runner;
+  Cache cache;
+  JobCache job_cache{cache};
+  JobBlocks blocks{job_cache};
+  std::shared_ptr<const Job> job = std::make_shared<Job>(parse_job(create_synthetic_job(kRowCount, 24)));
+  Dataset dataset{
+      std::make_shared<Inventory>(build_inventory(job->input, {}, task_runner)), *job, {}, job_cache, task_runner};
+  JobContext context{
+      .job = job, .dataset = &dataset, .cache = &job_cache, .blocks = &blocks, .task_runner = &task_runner};
+  ManifestColumn column = create_numeric_column("risk_score", {100, 300, 450, 500, 550, 600, 700});
+  const ManifestColumn* column_pointer = &column;
+  ColumnSpan columns{&column_pointer, 1};
+  BinSource source{context};
+};
+
+std::vector<uint16_t> read_bins(const BinSource& source, RowRange shard, const ManifestColumn& column) {
+  std::vector<uint16_t> bins;
+  source.read_bins(shard, column, Reuse::kExpected,
+                   [&](std::span<const uint16_t> part) { bins.insert(bins.end(), part.begin(), part.end()); });
+  return bins;
+}
+
+RowRange select_rows(std::mt19937& random) {
+  const uint64_t begin = random() % kRowCount;
+  return {begin, begin + 1 + random() % (kRowCount - begin)};
+}
+
+TEST(BinSourceTest, GroupsEachStripesRowsByTreatment) {
+  const BlockWorker worker;
+  const RowClasses classes = *worker.source.get_classes(kAllRows);
+  EXPECT_EQ(classes, worker.source.order_rows<uint8_t>(kAllRows, *get_row_classes(worker.context, kAllRows)));
+  size_t run_count = 1;
+  for (size_t row = 1; row < kRowCount; ++row) run_count += classes[row] / 2 != classes[row - 1] / 2 ? 1 : 0;
+  EXPECT_EQ(run_count, 3 * worker.job->settings.treatment.values.size());
+}
+
+TEST(BinSourceTest, ReadsAnyShardFromBlocksOfWholeStripes) {
+  const BlockWorker prepared;
+  prepared.source.prepare_blocks(kAllRows, prepared.column);
+  for (int seed = 0; seed < 10; ++seed) {
+    std::mt19937 random(seed);
+    const RowRange shard = select_rows(random);
+    const BlockWorker fresh;
+    const std::vector<uint16_t> expected =
+        fresh.source.order_rows<uint16_t>(shard, fresh.bin_input(fresh.source, shard, fresh.column));
+    EXPECT_FALSE(fresh.source.has_blocks(shard, fresh.column));
+    EXPECT_EQ(read_bins(fresh.source, shard, fresh.column), expected) << seed;
+    EXPECT_TRUE(prepared.source.has_blocks(shard, prepared.column)) << seed;
+    EXPECT_TRUE(prepared.source.list_reads(shard, prepared.columns).empty()) << seed;
+    EXPECT_EQ(read_bins(prepared.source, shard, prepared.column), expected) << seed;
+    EXPECT_EQ(*prepared.source.get_classes(shard), *fresh.source.get_classes(shard)) << seed;
+    EXPECT_EQ(prepared.source.export_blocks(shard, prepared.columns),
+              BlockWorker().source.export_blocks(shard, fresh.columns))
+        << seed;
+  }
+}
+
+TEST(BinSourceTest, ReadsCoarseColumnOfSampleFromFineBlocks) {
+  const BlockWorker worker;
+  const ManifestColumn coarse{.name = worker.column.name, .edges = {300, 500, 700}};
+  BinSource sample(worker.context, {{10, 5000}, {9000, kMaxStripeRows + 7}, {2 * kMaxStripeRows, kRowCount}});
+  sample.add_coarse_column(coarse, worker.column);
+  const std::vector<uint16_t> expected =
+      sample.order_rows<uint16_t>(kAllRows, worker.bin_input(sample, kAllRows, coarse));
+  EXPECT_EQ(read_bins(sample, kAllRows, coarse), expected);
+  EXPECT_FALSE(sample.has_blocks(kAllRows, coarse));
+  worker.source.prepare_blocks(kAllRows, worker.column);
+  EXPECT_TRUE(sample.has_blocks(kAllRows, coarse));
+  EXPECT_EQ(read_bins(sample, kAllRows, coarse), expected);
+}
+
+TEST(BinSourceTest, FindsImportWithoutRoomOnlyWhileItIsPinned) {
+  const BlockWorker sender;
+  const BlockWorker receiver(/*cache_bytes=*/0);
+  constexpr RowRange kShard{1000, kRowCount};
+  const Bytes encoded = sender.source.export_blocks(kShard, sender.columns);
+  std::shared_ptr<void> pin = receiver.source.import_blocks(kShard, receiver.columns, encoded);
+  EXPECT_TRUE(receiver.source.has_blocks(kShard, receiver.column));
+  EXPECT_EQ(read_bins(receiver.source, kShard, receiver.column), read_bins(sender.source, kShard, sender.column));
+  pin.reset();
+  EXPECT_FALSE(receiver.source.has_blocks(kShard, receiver.column));
+  EXPECT_THROW(receiver.source.import_blocks(kShard, receiver.columns, encoded.substr(0, encoded.size() - 1)), Error);
+  EXPECT_THROW(receiver.source.import_blocks(kAllRows, receiver.columns, encoded), Error);
+}
+
+TEST(BinSourceTest, DiscardsBlockInAnotherRowOrder) {
+  const BlockWorker worker;
+  constexpr RowRange kShard{0, kMaxStripeRows};
+  const std::vector<uint16_t> expected =
+      worker.source.order_rows<uint16_t>(kShard, worker.bin_input(worker.source, kShard, worker.column));
+  const Bytes other_rows = worker.source.export_blocks({kMaxStripeRows, 2 * kMaxStripeRows}, worker.columns);
+  worker.source.import_blocks(kShard, worker.columns, other_rows);
+  EXPECT_EQ(read_bins(worker.source, kShard, worker.column), expected);
+}
+
+}  // namespace
+}  // namespace exactsplit
