@@ -9,7 +9,7 @@
 namespace exactsplit {
 namespace {
 
-// The order's digest, the rules' checksum and the column's size, padded to keep the column aligned.
+// The order's digest, the rules' checksum, the row count and the column's size, padded to keep the column aligned.
 constexpr size_t kHeaderSize = 64;
 
 }  // namespace
@@ -19,6 +19,8 @@ Block::Block(SharedBuffer content, size_t row_count, uint32_t bin_count) : conte
   ByteReader header(reader.read_raw(kHeaderSize));
   description_.order_digest = header.read_fixed<uint64_t>();
   description_.rules_checksum = header.read_fixed<uint64_t>();
+  if (const auto count = header.read_fixed<uint64_t>(); count != row_count)
+    throw_internal("cannot decode block: row_count={}, expected {}", count, row_count);
   const ByteView column = reader.read_raw(header.read_fixed<uint64_t>());
   for (uint64_t end = 0; !reader.is_at_end();) {
     const uint64_t gap = reader.read_varint();
@@ -34,6 +36,7 @@ Block::Block(SharedBuffer content, size_t row_count, uint32_t bin_count) : conte
 
 BlockWriter::BlockWriter(JobCache& cache, size_t row_count, uint32_t bin_count)
     : cache_(cache),
+      row_count_(row_count),
       buffer_(cache.allocate_buffer(kHeaderSize + get_bin_column_size(row_count, bin_count))),
       writer_(bin_count, buffer_.get_span<std::byte>().subspan(kHeaderSize)) {}
 
@@ -47,6 +50,7 @@ Buffer BlockWriter::finish_block(const BlockDescription& description) {
   ByteWriter writer;
   writer.write_fixed(description.order_digest);
   writer.write_fixed(description.unverified_rows.empty() ? 0 : description.rules_checksum);
+  writer.write_fixed(row_count_);
   writer.write_fixed(column_size);
   Bytes header = writer.take_bytes();
   header.resize(kHeaderSize);

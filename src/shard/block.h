@@ -11,7 +11,7 @@
 namespace exactsplit {
 
 // Changes with the encoding of a block, or with the definition of its row order.
-inline constexpr uint32_t kBlockFormat = 1;
+inline constexpr uint32_t kBlockFormat = 2;
 
 // What a block states about its bins.
 struct BlockDescription {
@@ -51,6 +51,7 @@ class BlockWriter {
 
  private:
   JobCache& cache_;
+  uint64_t row_count_;
   Buffer buffer_;
   BinColumnWriter writer_;
   bool has_bins_ = false;
