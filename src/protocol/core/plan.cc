@@ -10,6 +10,7 @@ namespace {
 wire::Plan parse_plan(const Bytes& bytes) {
   wire::Plan content;
   if (!content.ParseFromString(bytes)) throw_internal("cannot decode a plan of {} bytes", bytes.size());
+  if (content.row_group_epoch() != content.epoch()) clear_row_groups(content);
   return content;
 }
 

@@ -26,6 +26,14 @@ ColumnGroupSet decode_column_groups(std::string_view encoded) {
   return groups;
 }
 
+void clear_row_groups(wire::Plan& plan) {
+  plan.clear_row_group_width();
+  plan.clear_grid_row_length();
+  plan.clear_row_groups();
+  plan.clear_shard_rows();
+  plan.clear_row_group_epoch();
+}
+
 RowGroups::RowGroups(const wire::Plan& plan, const Topology& topology)
     : plan_(plan), topology_(topology), width_(std::max(1U, plan.row_group_width())) {
   if (width_ == 1) return;

@@ -21,6 +21,9 @@ std::string encode_column_groups(const ColumnGroupSet& groups);
 // Ignores excess bytes.
 ColumnGroupSet decode_column_groups(std::string_view encoded);
 
+// Makes each member of `plan` count its own rows.
+void clear_row_groups(wire::Plan& plan);
+
 // A plan's two-dimensional placement. A row group is the members in get_width() consecutive slots of one grid row, and
 // their rows. For each column group, one of them is the holder: it has the blocks of all of those rows, and counts
 // them. At width 1 there are no holders, and each member counts its own rows. Immutable.

@@ -29,14 +29,6 @@ constexpr uint64_t kMaxListedShardCount = 32'768;
 
 using Candidates = std::vector<const PlanCandidate*>;
 
-void clear_placement(wire::Plan& plan) {
-  plan.clear_slots();
-  plan.clear_row_group_width();
-  plan.clear_grid_row_length();
-  plan.clear_row_groups();
-  plan.clear_shard_rows();
-}
-
 // Workers that share a stripe each report all of its rows.
 bool are_block_rows_disjoint(std::span<const PlanCandidate> candidates) {
   RangeSet all_rows;
@@ -91,7 +83,8 @@ wire::Plan create_suspended_plan(const Plan& previous, const WorkerIdentity& pro
   plan.set_is_suspended(true);
   plan.clear_failed_link_ends();
   plan.clear_churn();
-  clear_placement(plan);
+  plan.clear_slots();
+  clear_row_groups(plan);
   wire::Member& member = *plan.add_slots() = encode_identity(proposer);
   member.set_weight(1);
   *member.add_rows() = encode_range(all_rows);
@@ -271,10 +264,12 @@ class PlanBuilder {
   }
 
   void write_placement(const std::vector<RowHolder>& holders) {
-    clear_placement(plan_);
+    plan_.clear_slots();
+    clear_row_groups(plan_);
     write_slots(holders);
     if (grid_.width == 1) return select_merging_members(request_, grid_, plan_);
     if (previous_ == nullptr) plan_.set_initial_row_group_width(grid_.width);
+    plan_.set_row_group_epoch(plan_.epoch());
     plan_.set_row_group_width(grid_.width);
     plan_.set_grid_row_length(grid_.row_length);
     plan_.set_shard_rows(find_common_shard_rows());

@@ -126,6 +126,19 @@ TEST(PlacementTest, DoesNotMistakeMembersThatShareAStripeForARowGroup) {
   EXPECT_EQ(build_plan(request).plan->get_row_groups().get_width(), 1);
 }
 
+// An earlier release keeps the fields that it does not know, and rewrites the slots.
+TEST(PlacementTest, IgnoresRowGroupsThatAnEarlierReleaseHasCopied) {
+  PlanRequest request = create_request(10, 25'000'000, 2000);
+  wire::Plan content = build_plan(request).plan->get_content();
+  content.set_epoch(2);
+  content.mutable_slots()->DeleteSubrange(1, 9);
+  content.mutable_slots(0)->clear_rows();
+  *content.mutable_slots(0)->add_rows() = encode_range({0, 25'000'000});
+  request.previous = std::make_shared<const Plan>(content.SerializeAsString());
+  EXPECT_EQ(request.previous->get_row_groups().get_width(), 1);
+  EXPECT_EQ(build_plan(request).plan->get_member_count(), 10);
+}
+
 TEST(BlockSummaryTest, ReportsARowGroupInsteadOfEarlierOwnRows) {
   const ColumnGroupSet held_groups(0b1010);
   const wire::BlockSummary summary = summarize_blocks(
