@@ -108,6 +108,21 @@ TEST_P(SteadyChurnTest, AdvancesWhileMembersAreReplaced) {
   }
 }
 
+// The survivors have the state of a lost member's rows, so only its successor's own tiles wait for that successor.
+TEST(GridChurnTest, LosesLessThanPlacementByRowsWhileMembersAreReplaced) {
+  const auto measure_ratio = [](uint32_t width, int replacement_count) {
+    SimulationOptions options = create_options(0);
+    options.job.row_group_width = width;
+    options.shared_setup_share = 0.1;
+    const Seconds normal_seconds = ChurningCluster(options).finish_pass();
+    ChurningCluster cluster(options);
+    cluster.start_churn(normal_seconds / replacement_count, Loss::kKill);
+    return cluster.finish_pass(/*max_stall=*/2) / normal_seconds;
+  };
+  EXPECT_LT(measure_ratio(kMemberCount, 5), 1.6);
+  EXPECT_LT(measure_ratio(kMemberCount, 15), std::min(3.0, measure_ratio(1, 15)));
+}
+
 // A new member needs longer to load the job and prepare its rows than any epoch lasts.
 TEST(SlowJoinTest, AdvancesBetweenBatchesOfJoins) {
   SimulationOptions options = create_options(0, 100);

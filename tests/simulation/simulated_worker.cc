@@ -262,7 +262,11 @@ Seconds SimulatedWorker::draw_task_time(RowRange shard, double cost) {
 double SimulatedWorker::count_shard(RowRange shard) {
   const bool is_new = prepared_shards_.insert(shard).second;
   cluster_.prepared_shard_count += is_new ? 1 : 0;
-  return is_new ? 1 + cluster_.options.job.shard_setup_cost / 2 : 1;
+  if (!is_new) return 1;
+  const ParticipantState* state = participant_ ? &participant_->get_state() : nullptr;
+  const bool is_shared =
+      state != nullptr && state->plan && state->plan->find_row_member(shard.begin) != state->find_own_slot();
+  return 1 + cluster_.options.job.shard_setup_cost / 2 * (is_shared ? cluster_.options.shared_setup_share : 1);
 }
 
 void SimulatedWorker::perform_action(const ComputeTile& action) {

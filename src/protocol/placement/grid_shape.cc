@@ -74,6 +74,18 @@ uint32_t choose_cold_width(const ShapeInput& input) {
       best_width = width;
     }
   }
+  // A wider row group evens out more differences in speed, and spreads a lost holder's work further. A single one never
+  // moves rows.
+  constexpr double kWidthTolerance = 1.03;
+  constexpr double kSingleGroupTolerance = 1.1;
+  const double best_time = estimate_time(input, {best_width, cell_fraction});
+  for (uint32_t max_width = std::min(input.radix, kMaxRowGroupWidth); best_width > 1 && max_width > best_width;
+       --max_width) {
+    const uint32_t width = compute_even_width(input.member_count, max_width);
+    const double tolerance = width == input.member_count ? kSingleGroupTolerance : kWidthTolerance;
+    if (fits_in_memory(input, width) && estimate_time(input, {width, cell_fraction}) <= tolerance * best_time)
+      return width;
+  }
   return best_width;
 }
 
