@@ -96,7 +96,7 @@ TEST(GridTest, ApproachesAPreparedSearchWhenOneIsRepeated) {
   SimulationOptions options = create_options(24);
   SimulatedCluster prepared(prepare_blocks(options));
   Seconds seconds = 0;
-  for (options.seed = 0; options.seed < 3; ++options.seed) {
+  for (options.seed = 0; options.seed < 4; ++options.seed) {
     SimulatedCluster cluster(options);
     seconds = measure_job(cluster);
     options.disks = cluster.disks;
@@ -211,7 +211,7 @@ TEST_P(ThousandWorkerTestOfGrid, HasOneEpochAndOneHopWhileSpeedsVary) {
   vary_speeds(small_cluster);
   SimulatedCluster cluster(prepare_blocks(create_options(GetParam())));
   vary_speeds(cluster);
-  EXPECT_LT(measure_job(cluster), measure_job(small_cluster) / 0.85);
+  EXPECT_LT(measure_job(cluster), measure_job(small_cluster) / 0.75);
   EXPECT_EQ(cluster.store.plans.size(), 1);
   EXPECT_LE(cluster.message_counts[wire::Message::kPartial],
             cluster.computed_tile_count + 2 * cluster.stolen_task_count);

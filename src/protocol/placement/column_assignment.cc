@@ -25,8 +25,8 @@ class ColumnDealer {
     }
   }
 
-  wire::RowGroup deal_groups() {
-    add_warm_groups();
+  wire::RowGroup deal_groups(std::string_view aligned_holders) {
+    add_warm_groups(aligned_holders);
     add_cold_groups();
     for (size_t count = 0; count < 2 * groups_.size() && try_relieve_last_holder();) ++count;
     wire::RowGroup row_group;
@@ -59,14 +59,18 @@ class ColumnDealer {
   }
 
   // Groups with the fewest choices come first.
-  void add_warm_groups() {
+  void add_warm_groups(std::string_view aligned_holders) {
     std::vector<std::pair<size_t, std::vector<size_t>>> choices;
-    for (const size_t group : groups_) {
+    for (size_t rank = 0; rank < groups_.size(); ++rank) {
+      const size_t group = groups_[rank];
+      const size_t aligned = aligned_holders.empty() ? rank % holders_.size() : aligned_holders[group] - 1;
       std::vector<size_t> offsets;
       const auto previous =
           std::ranges::find_if(offsets_, [&](size_t offset) { return holders_[offset].previous_groups[group]; });
       if (previous != offsets_.end()) {
         offsets.push_back(*previous);
+      } else if (holders_[aligned].speed > 0 && is_warm(aligned, group)) {
+        offsets.push_back(aligned);
       } else {
         std::ranges::copy_if(offsets_, std::back_inserter(offsets),
                              [&](size_t offset) { return is_warm(offset, group); });
@@ -151,8 +155,9 @@ class ColumnDealer {
 
 }  // namespace
 
-wire::RowGroup assign_column_groups(std::string_view group_sizes, std::span<const ColumnHolder> holders) {
-  return ColumnDealer(group_sizes, holders).deal_groups();
+wire::RowGroup assign_column_groups(std::string_view group_sizes, std::span<const ColumnHolder> holders,
+                                    std::string_view aligned_holders) {
+  return ColumnDealer(group_sizes, holders).deal_groups(aligned_holders);
 }
 
 }  // namespace exactsplit

@@ -18,6 +18,8 @@ struct ColumnHolder {
 // of `group_sizes` is the column count of group i. A group stays with its blocks unless moving it saves time although
 // they must be built again, and else has the same offset in all row groups. The last groups, whose tiles run last, get
 // a second holder as far as there is room.
-wire::RowGroup assign_column_groups(std::string_view group_sizes, std::span<const ColumnHolder> holders);
+// `aligned_holders` is empty, or has the holders of another row group, which are preferred among those with the blocks.
+wire::RowGroup assign_column_groups(std::string_view group_sizes, std::span<const ColumnHolder> holders,
+                                    std::string_view aligned_holders);
 
 }  // namespace exactsplit

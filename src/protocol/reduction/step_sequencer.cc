@@ -1,7 +1,6 @@
 #include "protocol/reduction/step_sequencer.h"
 
 #include <algorithm>
-#include <span>
 
 #include "protocol/core/step_summary.h"
 #include "protocol/reduction/coverage.h"
@@ -135,10 +134,7 @@ void StepSequencer::advance_state() {
   if (state_ == State::kSynchronizing) {
     if (tree.parent && !decision_counts_.contains(*tree.parent)) return;
     const bool has_checkpoint = tree.parent || load_checkpoint();
-    // A new member has no results to merge, so the others need not wait while it loads the job.
-    const bool needs_step = !tree.parent || !tree.children.empty() || !history_.get_retained_groups().empty();
-    if (child_reports_.size() == tree.children.size() && (prepare_step() || !needs_step) && has_checkpoint)
-      finish_round();
+    if (child_reports_.size() == tree.children.size() && prepare_step() && has_checkpoint) finish_round();
   }
   if (state_ != State::kRunning || !prepare_step()) return;
   if (step_->layout.tiles.empty()) {
@@ -226,7 +222,7 @@ wire::Report StepSequencer::merge_child_reports() {
   statistics.set_peer_count(links_.get_peer_count());
 
   std::map<uint32_t, RangeSet> retained_groups;
-  for (const TileLayout& tile : step_ ? std::span(step_->layout.tiles) : std::span<TileLayout>()) {
+  for (const TileLayout& tile : step_->layout.tiles) {
     if (links_.get_reduction_links(tile).parent) continue;
     for (const auto& [step_index, groups] : history_.get_retained_groups()) {
       if (groups.contains(tile.get_group_key())) retained_groups[step_index].insert(tile.get_group_key());
