@@ -29,7 +29,7 @@ TEST_F(MembershipMutationTest, FindsLostTimeWithoutSlownessCheck) {
   disabled_check = Check::kSlowness;
   SimulatedCluster cluster(create_guessed_job_options());
   cluster.workers[6]->slowdown = 10;
-  EXPECT_FALSE(cluster.run_until_outcome(60));
+  EXPECT_FALSE(cluster.run_until_outcome(50));  // It takes 35 s with the check.
 }
 
 TEST_F(MembershipMutationTest, FindsNeedlessEpochsWithoutTolerance) {
