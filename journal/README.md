@@ -9,6 +9,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Exact freezing](exact-freezing.md)
 - [Counting](counting.md)
 - [Counting prepared blocks](prepared-counting.md)
+- [Counting order](counting-order.md)
 - [Count encoding](count-encoding.md)
 - [The class layout and the statistic interface](statistic-interface.md)
 - [Amounts, weights and propensities as integer sums](sums.md)
@@ -61,6 +62,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 ## Memory and caches
 
 - [The worker cache](worker-cache.md)
+- [Stripes and blocks](blocks.md)
 - [The block store, `prepare` and blocks in shared storage](block-store.md)
 - [Bins that do not fit in memory](bin-overflow.md)
 - [Reusing bins after files or workers change](cache-affinity.md)

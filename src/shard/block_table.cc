@@ -55,15 +55,16 @@ SharedBuffer BlockTable::find_import(const BlockKey& key) const {
   return entry == imports_.end() ? nullptr : entry->second.lock();
 }
 
+// An input may have grown since a small job kept its blocks. A preparation builds them again, for the disk.
 bool BlockTable::contains_content(const BlockKey& key) const {
-  return (is_small_ && context_.cache->contains_entry(get_memory_key(key))) || context_.blocks->contains_block(key) ||
-         find_import(key) != nullptr;
+  return context_.blocks->contains_block(key) || find_import(key) != nullptr ||
+         (context_.kind != "prepare" && context_.cache->contains_entry(get_memory_key(key)));
 }
 
 SharedBuffer BlockTable::find_content(const BlockKey& key) const {
   SharedBuffer content = find_import(key);
-  if (!content && is_small_) content = context_.cache->find_buffer(get_memory_key(key));
-  return content ? content : context_.blocks->find_block(key);
+  if (!content) content = context_.blocks->find_block(key);
+  return content || context_.kind == "prepare" ? content : context_.cache->find_buffer(get_memory_key(key));
 }
 
 void BlockTable::erase_content(const BlockKey& key) const {

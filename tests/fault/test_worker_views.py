@@ -49,7 +49,7 @@ def start_on_machine(deployment, directory, *options, launcher=()):
 
 
 def pin_local_files(worker, job):
-    job = replace_input(job, paths=["local://mount"], expected_row_count=40_000)
+    job = replace_input(job, paths=["local://mount"])
     return replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
 
 
@@ -166,13 +166,14 @@ def test_restarted_worker_hashes_replica_only_without_intact_checksums(tmp_path,
 
 
 @pytest.mark.parametrize("source", ["report", "kernel"])
-def test_job_reuses_cached_bins_of_replicas(deployment, job, source):
+def test_job_reuses_cached_bins_of_replicas(deployment, source):
+    job = deployment.generate_job("--files", 4, row_count=560_000)  # Each file has its own stripe.
     paths = list_files(job)
     worker, _ = start_machine(deployment, paths)
     other_worker, _ = start_machine(deployment, paths)
     local_job = pin_local_files(worker, job)
     earlier_job = replace_input(
-        job, paths=[f"local://mount/{path.name}" for path in paths[:3]], expected_row_count=30_000
+        job, paths=[f"local://mount/{path.name}" for path in paths[:3]], expected_row_count=420_000
     )
     digest = worker.request_document("/v1/inventories", {"job": earlier_job})["digest"]
     assert other_worker.stop_process() == 0

@@ -57,8 +57,9 @@ def encode_csv(table):
 def test_job_reads_only_changed_object(proxy, worker):
     def put_part(index, seed):
         random = np.random.default_rng(seed)
-        table = create_table(3001, seed, **{name: random.random(3001) for name in features})
-        proxy.put_table(f"table/input/{index}.parquet", table)
+        row_count = 33_001  # A directory with this many rows has its own stripe.
+        table = create_table(row_count, seed, **{name: random.random(row_count) for name in features})
+        proxy.put_table(f"table/input/{index}/a.parquet", table)
 
     def count_read_bytes():
         job_path = worker.submit_job(job)
@@ -75,7 +76,7 @@ def test_job_reads_only_changed_object(proxy, worker):
     job.pop("max_bins", None)
     count_read_bytes()
     assert count_read_bytes() == 0
-    part_bytes = proxy.file_system.get_file_info(f"{BUCKET}/table/input/0.parquet").size
+    part_bytes = proxy.file_system.get_file_info(f"{BUCKET}/table/input/0/a.parquet").size
     for index in (0, 4, 10):
         put_part(index, 100 + index)
         assert 0.9 * part_bytes < count_read_bytes() < 3 * part_bytes
