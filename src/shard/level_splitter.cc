@@ -13,6 +13,7 @@ namespace {
 // Passes each chunk of the column to `consume`, with the index of its first word. Its padding has any bins.
 void read_chunks(const BinSource& source, RowRange shard, const ManifestColumn& column,
                  const std::function<void(const BinChunk& bins, size_t first_word)>& consume) {
+  source.prefetch_column(shard, column);
   alignas(64) BinChunk chunk{};
   size_t row = 0;
   source.read_bins(shard, column, Reuse::kExpected, [&](std::span<const uint16_t> bins) {

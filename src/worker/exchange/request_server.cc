@@ -74,9 +74,9 @@ RequestServer::~RequestServer() {
   }
 }
 
-void RequestServer::add_handler(const ExchangeMethod& method, MemberExchange::Handler handler) {
+void RequestServer::add_handler(const ExchangeMethod& method, const MemberExchange::Handler& handler) {
   const std::scoped_lock lock(mutex_);
-  if (!methods_.try_emplace(method.name, method, std::move(handler)).second)
+  if (!methods_.try_emplace(method.name, method, handler).second)
     throw_internal("cannot register method_name={:?}: it already has a handler", method.name);
 }
 

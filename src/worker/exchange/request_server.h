@@ -33,7 +33,7 @@ class RequestServer {
   // Waits for the running handlers.
   ~RequestServer();
 
-  void add_handler(const ExchangeMethod& method, MemberExchange::Handler handler);
+  void add_handler(const ExchangeMethod& method, const MemberExchange::Handler& handler);
   void remove_handler(const std::string& method_name);
 
   void begin_step(const StepIdentity& step);
