@@ -72,7 +72,9 @@ void KnownSums::store_sums() const {
     Buffer block = context_.cache->allocate_buffer(std::span(sums).size_bytes());
     std::ranges::copy(sums, block.get_span<StoredSum>().begin());
     context_.blocks->erase_block(block_keys_[piece_index]);
-    context_.blocks->insert_block(block_keys_[piece_index], std::move(block));
+    // A preparation writes only recorded blocks to the disk.
+    JobBlocks::record_blocks(/*keeps_contents=*/false,
+                             [&] { context_.blocks->insert_block(block_keys_[piece_index], std::move(block)); });
   }
 }
 

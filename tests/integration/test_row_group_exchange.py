@@ -27,15 +27,21 @@ def job_path(tmp_path_factory):
 
 
 @pytest.fixture
-def workers(tmp_path, job_path):
+def start_workers(tmp_path, job_path):
+    directories = [tmp_path / f"worker{index}" for index in range(WORKER_COUNT)]
+    for directory, path in zip(directories, sorted(job_path.parent.glob("data/*.parquet")), strict=True):
+        (directory / "data").mkdir(parents=True)
+        shutil.copy(path, directory / "data")
     with Deployment(tmp_path) as deployment:
-        workers = []
-        for index, path in enumerate(sorted(job_path.parent.glob("data/*.parquet"))):
-            directory = tmp_path / f"worker{index}"
-            (directory / "data").mkdir(parents=True)
-            shutil.copy(path, directory / "data")
-            workers.append(deployment.start_worker("--data-directory", directory, "--cache-directory", directory))
-        yield workers
+        yield lambda: [
+            deployment.start_worker("--data-directory", directory, "--cache-directory", directory)
+            for directory in directories
+        ]
+
+
+@pytest.fixture
+def workers(start_workers):
+    return start_workers()
 
 
 def run_job(worker, job, row_group_width, kind="train", **parameters):
@@ -86,10 +92,13 @@ def test_fixed_splits_are_routed_in_row_groups(workers, job_path):
 
 
 @pytest.mark.parametrize("variant", ["guess", "strata"])
-def test_prepare_moves_blocks_and_stores_the_sums_that_spare_a_search_the_anchors(workers, job_path, variant):
+def test_prepare_moves_blocks_and_stores_the_sums_that_spare_a_search_the_anchors(start_workers, job_path, variant):
+    workers = start_workers()
     job = create_local_job(workers[0], job_path, VARIANTS[variant])
     _, details, report = run_job(workers[0], job, WORKER_COUNT, kind="prepare")
     assert report["block_bytes_sent"] > ROW_COUNT * FEATURE_COUNT / 4
+    assert [worker.stop_process() for worker in workers] == [0] * WORKER_COUNT
+    workers = start_workers()
     job = cite_manifest(job, details) | {"tree": {"max_depth": 1}}
     policy, details, report = run_job(workers[0], job, WORKER_COUNT)
     assert report["block_bytes_sent"] == 0
