@@ -43,8 +43,9 @@ about 0.6 in a job under load. Other processors use the third.
 | Prepared pass below 31 fixed splits at medians, core-ns a cell | 1.42, 1.39, 1.46, 1.26 | 1.64, 1.60, 1.58, 1.49 |
 | The same below the job's own first five levels | 1.64, 1.74 | 1.82, 1.99 |
 | That job as a first search from files, CPU s | 15.9, 15.9, 16.4, 20.0 | 14.7, 13.4, 14.0, 19.5 |
+| Dense amounts of 30 features below the splits at medians, seconds of the pass | 4.3, 4.4 | 4.6, 4.4 |
 | Level by level on prepared 3M x 600, CPU s | 10.2 | 9.1 |
 
-So the order gains 12% in a prepared 32-leaf pass, less than in the microbenchmark. It gains nothing level by level, and costs this first
-search 2% to 19%. It stays because the full-size search is one prepared 32-leaf pass, on processors with a smaller L2, and because sums of amounts have far larger cells.
-Neither was measured here. Raising `kMinSortedStripeRows` above the stripe size, with a new `kBlockFormat`, turns it off.
+So the order gains 12% in a prepared 32-leaf pass, less than in the microbenchmark. It gains nothing level by level or for today's sums, and costs this first
+search 2% to 19%. It stays because the full-size search is one prepared 32-leaf pass, on processors with a smaller L2, which was not
+measured here. Raising `kMinSortedStripeRows` above the stripe size, with a new `kBlockFormat`, turns it off.
