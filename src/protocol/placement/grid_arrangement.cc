@@ -98,8 +98,8 @@ std::vector<Cluster> take_clusters(std::vector<BlockHolder>& holders) {
   return clusters;
 }
 
-void add_to_smallest_clusters(std::vector<BlockHolder> holders, std::vector<Cluster>& clusters) {
-  for (BlockHolder& holder : holders) {
+void add_to_smallest_clusters(const std::vector<BlockHolder>& holders, std::vector<Cluster>& clusters) {
+  for (const BlockHolder& holder : holders) {
     std::ranges::min_element(clusters, {}, [](const Cluster& cluster) {
       return cluster.members.size();
     })->members.push_back({holder.candidate});
@@ -119,7 +119,7 @@ std::vector<Cluster> form_warm_row_groups(std::vector<BlockHolder> holders) {
     std::ranges::move(clusters.back().members, std::back_inserter(holders));
   }
   clusters.resize(std::max(clusters.size(), (member_count + median_size / 4) / median_size));
-  if (median_size > 1) add_to_smallest_clusters(std::move(holders), clusters);
+  if (median_size > 1) add_to_smallest_clusters(holders, clusters);
   // Without pairs, each member is a row group.
   if (median_size == 1) {
     for (Cluster& cluster : clusters) cluster.members.resize(std::min<size_t>(1, cluster.members.size()));
@@ -200,14 +200,14 @@ Grid create_grid(const PlanRequest& request, std::vector<const PlanCandidate*> m
     input.capacity.set_cache_bytes(std::min(input.capacity.cache_bytes(), member->reply.capacity().cache_bytes()));
     input.capacity.set_thread_count(std::min(input.capacity.thread_count(), member->reply.capacity().thread_count()));
   }
-  std::vector<BlockHolder> holders = list_block_holders(request, members);
+  const std::vector<BlockHolder> holders = list_block_holders(request, members);
   std::vector<Cluster> clusters = form_warm_row_groups(holders);
   WarmShape shape = measure_warm_shape(request.job, clusters);
   if (!is_warm_shape_best(input, shape) || 2 * members.size() <= clusters.size() * shape.width) {
     shape.width = choose_cold_width(input);
     // Workers with adjacent addresses, which often restart together, are in different row groups.
     clusters.assign((members.size() + shape.width - 1) / shape.width, {});
-    if (shape.width > 1) add_to_smallest_clusters(std::move(holders), clusters);
+    if (shape.width > 1) add_to_smallest_clusters(holders, clusters);
   }
   if (shape.width == 1) return {previous == nullptr ? sort_by_block_rows(std::move(members)) : std::move(members)};
   return place_row_groups(clusters, shape.width, request.radix);

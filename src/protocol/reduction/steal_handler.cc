@@ -96,10 +96,10 @@ std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::Ste
     const double thief_cost = tasks_.estimate_cost(part, stored_groups);
     if (thief_cost <= cost) {
       selected.push_back(std::move(part));
-    } else if ((lead -= cost * row_duration + thief_cost * thief_row_duration) > 0 &&
-               expensive_tasks.size() < request.max_task_count()) {
-      expensive_tasks.push_back(std::move(part));
+      continue;
     }
+    lead -= cost * row_duration + thief_cost * thief_row_duration;
+    if (lead > 0 && expensive_tasks.size() < request.max_task_count()) expensive_tasks.push_back(std::move(part));
   }
   selected.resize((selected.size() + 1) / 2);
   return selected.empty() ? expensive_tasks : selected;
