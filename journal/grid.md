@@ -50,12 +50,12 @@ At a load average above 100, 15 replacements took 1.5x and 6.4x by rows. At widt
 
 | Scenario | With second copies | Without |
 |---|---|---|
-| One holder is lost, at widths 12 to 14 | 1.08x | 1.19x to 1.24x |
-| One holder is 10x slower | 1.08x to 1.10x | 1.20x to 1.24x |
-| One holder in 25 has half the speed | 1.06x | 1.14x to 1.16x |
+| One holder is lost, at widths 12 to 24 | 1.07x to 1.08x | 1.20x to 1.23x |
+| One holder is 10x slower | 1.08x | 1.20x |
+| One holder in 25 has half the speed | 1.04x to 1.08x | 1.10x to 1.16x |
 | 68 or 76 workers instead of 72: blocks built | | 5.6%, 2.4% |
 
-Without second copies, the survivors' rebuilding alone costs about 1.25x. While speeds vary between 0.4 and 1.4, 600 and 1,000 members have one
+Without second copies, the survivors' rebuilding alone costs about 1.2x. While speeds vary between 0.4 and 1.4, 600 and 1,000 members have one
 epoch, and 90% and 84% of the efficiency of 25. Nothing balances two grid rows.
 
 ## What failed
