@@ -24,6 +24,14 @@ SizedObject<const RowOrder> create_order(std::span<const uint8_t> keys) {
   return {order, order->get_memory_size()};
 }
 
+void check_order(const Piece& piece, const RowOrder& order) {
+  if (const uint64_t digest = piece.order_digest.exchange(order.get_digest());
+      digest != 0 && digest != order.get_digest()) {
+    throw_internal("cannot order rows {} to {}: digest={:016x}, but their blocks have {:016x}", piece.rows.begin,
+                   piece.rows.end - 1, order.get_digest(), digest);
+  }
+}
+
 }  // namespace
 
 bool has_counted_rows(const JobContext& context, RowRange shard, const Piece& piece) {
@@ -106,11 +114,7 @@ RowOrderPointer PieceOrders::get_order(RowRange shard, const Piece& piece) const
     order = context_.cache->find_or_create_object<const RowOrder>(get_cache_key(piece, piece.rows),
                                                                   [&] { return create_order(read_keys(piece)); });
   }
-  if (const uint64_t digest = piece.order_digest.exchange(order->get_digest());
-      digest != 0 && digest != order->get_digest()) {
-    throw_internal("cannot order rows {} to {}: digest={:016x}, but their blocks have {:016x}", piece.rows.begin,
-                   piece.rows.end - 1, order->get_digest(), digest);
-  }
+  check_order(piece, *order);
   return order;
 }
 
@@ -126,6 +130,20 @@ ColumnReads PieceOrders::list_reads(const ShardPieces& shard) const {
 }
 
 std::vector<RowOrderPointer> PieceOrders::list_orders(const ShardPieces& shard) const {
+  std::unique_lock lock(mutex_);
+  ShardOrders& latest = latest_orders_[std::this_thread::get_id()];
+  lock.unlock();
+  if (latest.shard != shard.shard) {
+    latest = {};
+    latest = {shard.shard, load_orders(shard)};
+  }
+  for (size_t index = 0; index < latest.orders.size(); ++index) {
+    if (latest.orders[index]) check_order(shard.pieces[index], *latest.orders[index]);
+  }
+  return latest.orders;
+}
+
+std::vector<RowOrderPointer> PieceOrders::load_orders(const ShardPieces& shard) const {
   const size_t piece_count = shard.pieces.size();
   std::vector<RowOrderPointer> orders(piece_count);
   if (std::ranges::none_of(shard.pieces, [this](const Piece& piece) { return is_sorted(piece); })) return orders;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <mutex>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "blocks/block_key.h"
@@ -43,6 +46,12 @@ class PieceOrders {
   void store_order(const Piece& piece, const RowOrder& order) const;
 
  private:
+  struct ShardOrders {
+    RowRange shard;
+    std::vector<RowOrderPointer> orders;
+  };
+
+  [[nodiscard]] std::vector<RowOrderPointer> load_orders(const ShardPieces& shard) const;
   [[nodiscard]] BlockKey get_block_key(const Piece& piece, RowRange rows) const;
   [[nodiscard]] CacheKey get_cache_key(const Piece& piece, RowRange rows) const;
   [[nodiscard]] std::vector<uint8_t> read_keys(const Piece& piece) const;
@@ -51,6 +60,9 @@ class PieceOrders {
 
   const JobContext& context_;
   std::string rules_digest_;  // Empty without a treatment column.
+  mutable std::mutex mutex_;
+  // Each thread's last result, in its scratch memory. With a full cache, every column would sort the rows again.
+  mutable std::map<std::thread::id, ShardOrders> latest_orders_;
 };
 
 }  // namespace exactsplit
