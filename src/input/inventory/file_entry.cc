@@ -30,11 +30,4 @@ void append_file_entry(const InputFile& file, Bytes& bytes) {
                        file.size_bytes, file.uri, file.version);
 }
 
-size_t count_file_entries(ByteView bytes) {
-  constexpr std::string_view kKey = R"("uri":)";
-  size_t entry_count = 0;
-  for (size_t index = bytes.find(kKey); index != ByteView::npos; index = bytes.find(kKey, index + 1)) ++entry_count;
-  return entry_count;
-}
-
 }  // namespace exactsplit
