@@ -559,17 +559,6 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
   return true;
 }
 
-bool S3Client::read_unconfirmed_range(const S3Location& location, const std::string& etag, uint64_t offset,
-                                      std::span<char> destination, const std::function<void()>& count_response) {
-  if (destination.empty()) return read_range(location, etag, offset, destination);
-  const auto outcome = implementation_->send_range_request(location, etag, offset, destination, count_response);
-  if (!outcome.IsSuccess() && (is_transient(outcome.GetError()) || is_denial(outcome.GetError())))
-    check_outcome(outcome, "read", location);
-  return (outcome.IsSuccess() && outcome.GetResult().GetETag() == etag &&
-          has_range(outcome.GetResult(), offset, destination.size())) ||
-         read_range(location, etag, offset, destination, count_response);
-}
-
 void S3Client::put_object(const S3Location& location, ByteView bytes) {
   check_outcome(implementation_->send_put(create_request<s3::PutObjectRequest>(location), bytes), "write", location);
 }

@@ -94,10 +94,6 @@ class S3Client {
   [[nodiscard]] bool read_range(const S3Location& location, const std::string& etag, uint64_t offset,
                                 std::span<char> destination, const std::function<void()>& count_response = {});
 
-  // The same, but without S3Options::confirms_responses if the first response is a success.
-  [[nodiscard]] bool read_unconfirmed_range(const S3Location& location, const std::string& etag, uint64_t offset,
-                                            std::span<char> destination, const std::function<void()>& count_response);
-
   void put_object(const S3Location& location, ByteView bytes);
 
   // Returns whether this call created the object, even if the response to the successful attempt was lost.

@@ -166,28 +166,19 @@ def test_corrupt_status_of_write_does_not_refuse_apply(proxy, worker, name):
     assert pyarrow.parquet.read_table(f"{BUCKET}/output", filesystem=proxy.file_system).num_rows == TABLE.num_rows
 
 
-def put_uncompressed_table(proxy, key, has_checksums):
+def put_uncompressed_table(proxy, key):
     """Returns the object's content."""
     stream = pa.BufferOutputStream()
     table = create_table(200_000)
-    pyarrow.parquet.write_table(table, stream, compression="none", write_page_checksum=has_checksums)
+    pyarrow.parquet.write_table(table, stream, compression="none", write_page_checksum=True)
     proxy.put_object(key, stream.getvalue())
     return stream.getvalue().to_pybytes()
-
-
-@pytest.mark.parametrize("has_checksums", [False, True])
-def test_pages_with_checksums_need_no_second_response(proxy, worker, has_checksums):
-    size_bytes = len(put_uncompressed_table(proxy, "input/a.parquet", has_checksums))
-    job_path = worker.submit_job(JOB)
-    worker.wait_for_result(job_path)
-    read_bytes = worker.request_document(job_path + "/report")["input_bytes_read"]
-    assert (read_bytes < 1.5 * size_bytes) == has_checksums
 
 
 @pytest.mark.parametrize("target", ["value", "encoding", "status"])
 def test_corrupt_response_with_page_checksums_changes_no_result(proxy, worker, target):
     for prefix in ("input", "copy"):
-        content = put_uncompressed_table(proxy, f"{prefix}/a.parquet", has_checksums=True)
+        content = put_uncompressed_table(proxy, f"{prefix}/a.parquet")
     expected = compute_result(worker, replace_input(JOB, paths=[f"s3://{BUCKET}/copy"]))
     replacements = {
         "value": (content[5000:5008], struct.pack("<d", 1e9)),

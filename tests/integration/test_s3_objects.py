@@ -64,9 +64,7 @@ def test_job_reads_only_changed_object(proxy, worker):
     def count_read_bytes():
         job_path = worker.submit_job(job)
         worker.wait_for_result(job_path)
-        return worker.request_document(f"{job_path}/report")[
-            "input_bytes_read"
-        ]  # Pages with checksums need one response.
+        return worker.request_document(f"{job_path}/report")["input_bytes_read"] / REQUESTS_PER_READ
 
     features = [f"f{index}" for index in range(20)]
     for index in range(10):

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <mutex>
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
@@ -152,44 +151,29 @@ class S3ObjectReader final : public FileReader {
     return std::clamp(static_cast<size_t>(size), get_efficient_read_size(), size_t{64} << 20);
   }
   [[nodiscard]] bool is_remote() const override { return true; }
-  [[nodiscard]] bool has_confirmed_version() const override { return *has_confirmed_version_; }
-  [[nodiscard]] std::shared_ptr<const FileReader> find_unconfirmed_reader() const override {
-    if (is_unconfirmed_ || storage_.get_s3_client().get_requests_per_read() == 1) return nullptr;
-    std::call_once(unconfirmed_reader_flag_, [this] {
-      unconfirmed_reader_ =
-          std::make_shared<S3ObjectReader>(get_uri(), FileStatus{get_version(), get_size()}, storage_);
-      unconfirmed_reader_->set_counters(get_counters());
-      unconfirmed_reader_->has_confirmed_version_ = has_confirmed_version_;
-      unconfirmed_reader_->is_unconfirmed_ = true;
-    });
-    return unconfirmed_reader_;
-  }
+  [[nodiscard]] bool has_confirmed_version() const override { return has_confirmed_version_; }
   void keep_fetched_bytes() const override { keeps_fetched_bytes_ = true; }
 
  private:
   void read_range(uint64_t offset, std::span<char> destination) const override {
     const InputWaitScope scope;
-    ObjectChunkCache::read_range(*this, offset, destination, keeps_fetched_bytes_ && !is_unconfirmed_,
+    ObjectChunkCache::read_range(*this, offset, destination, keeps_fetched_bytes_,
                                  std::bind_front(&S3ObjectReader::fetch_range, this));
   }
 
   void fetch_range(uint64_t offset, std::span<char> destination) const {
     const std::string etag = is_provisional_version(get_version()) ? "" : get_version();
-    const auto read = is_unconfirmed_ ? &S3Client::read_unconfirmed_range : &S3Client::read_range;
-    if (!(storage_.get_s3_client().*read)(location_, etag, offset, destination,
-                                          [&] { count_request(destination.size()); })) {
+    if (!storage_.get_s3_client().read_range(location_, etag, offset, destination,
+                                             [&] { count_request(destination.size()); })) {
       check_same_version(get_uri(), fetch_file_status(get_uri(), storage_).version, get_version());
       throw_unreachable(get_uri(), EAGAIN);
     }
-    *has_confirmed_version_ = true;
+    has_confirmed_version_ = true;
   }
 
   InputStorage storage_;
   S3Location location_;
-  bool is_unconfirmed_ = false;
-  mutable std::once_flag unconfirmed_reader_flag_;
-  mutable std::shared_ptr<S3ObjectReader> unconfirmed_reader_;
-  std::shared_ptr<std::atomic<bool>> has_confirmed_version_ = std::make_shared<std::atomic<bool>>(false);
+  mutable std::atomic<bool> has_confirmed_version_ = false;
   mutable std::atomic<bool> keeps_fetched_bytes_ = false;
 };
 

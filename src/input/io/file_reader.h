@@ -73,7 +73,6 @@ class FileReader {
   void count_request(size_t size_bytes) const;
   // Returns what all readers with the same counters have read.
   [[nodiscard]] uint64_t get_counted_bytes() const { return counters_ ? counters_->byte_count.load() : 0; }
-  [[nodiscard]] const std::shared_ptr<ReadCounters>& get_counters() const { return counters_; }
 
  private:
   virtual void read_range(uint64_t offset, std::span<char> destination) const = 0;

@@ -163,7 +163,6 @@ ByteView ReadPipeline::Read::take_extent(const FileReader& reader, uint64_t offs
       reader.is_remote() ? planned_reader.get_uri() == reader.get_uri() : &planned_reader == &reader;
   if (bytes.begin != offset || !is_same_file) return {};
   pipeline_.prefetch_from(extent->second.position);
-  const std::function<bool(ByteView)> is_intact = std::move(extent->second.is_intact);
   {
     const std::lock_guard lock(pipeline_.mutex_);
     start_next_extents();
@@ -171,9 +170,7 @@ ByteView ReadPipeline::Read::take_extent(const FileReader& reader, uint64_t offs
     pipeline_.extents_.erase(extent);
     started_count_ = std::max(started_count_, ++taken_count_);
   }
-  if (!current_request_) return {};
-  const ByteView content = current_request_->wait_for_bytes(bytes);
-  return !is_intact || is_intact(content) ? content : ByteView();
+  return current_request_ ? current_request_->wait_for_bytes(bytes) : ByteView();
 }
 
 // Keeps several requests in flight even if other reads hold all the memory that can be reserved.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -13,8 +12,7 @@ namespace exactsplit {
 
 struct FileExtent {
   std::shared_ptr<const FileReader> reader;
-  Range bytes;                              // Not empty, and inside the file.
-  std::function<bool(ByteView)> is_intact;  // If it is set, content that it rejects is discarded.
+  Range bytes;  // Not empty, and inside the file.
 };
 
 // Fetches file extents ahead of the threads that decode them (journal/read-pipeline.md). Reads are planned in about the
@@ -75,8 +73,8 @@ class ReadPipeline::Read {
   ~Read();
 
   // If the next extent begins at `offset` of the reader's file, waits for it and returns its content, which is valid
-  // until the next call. Otherwise, or if it does not fit in memory or is not intact, returns nothing, and the caller
-  // reads the file. Throws as FileReader does.
+  // until the next call. Otherwise, or if it does not fit in memory, returns nothing, and the caller reads the file.
+  // Throws as FileReader does.
   ByteView take_extent(const FileReader& reader, uint64_t offset);
 
  private:

@@ -10,8 +10,7 @@ void write_chunk(const ParquetChunk& chunk, uint64_t previous_end, ByteWriter& w
   writer.write_varint(chunk.bytes.begin - previous_end);
   writer.write_varint(chunk.bytes.size());
   writer.write_varint(chunk.dictionary_size);
-  writer.write_varint(uint64_t{chunk.page_signature} << 17 | uint64_t{chunk.codec} << 1 |
-                      (chunk.is_always_compressed ? 1 : 0));
+  writer.write_varint(uint64_t{chunk.codec} << 1 | (chunk.is_always_compressed ? 1 : 0));
 }
 
 ParquetChunk read_chunk(uint64_t previous_end, ByteReader& reader) {
@@ -19,11 +18,7 @@ ParquetChunk read_chunk(uint64_t previous_end, ByteReader& reader) {
   const uint64_t end = begin + reader.read_varint();
   const uint64_t dictionary_size = reader.read_varint();
   const uint64_t fields = reader.read_varint();
-  return {{begin, end},
-          static_cast<uint32_t>(dictionary_size),
-          static_cast<uint16_t>(fields >> 1),
-          (fields & 1) != 0,
-          static_cast<uint32_t>(fields >> 17)};
+  return {{begin, end}, static_cast<uint32_t>(dictionary_size), static_cast<uint16_t>(fields >> 1), (fields & 1) != 0};
 }
 
 Bytes encode_chunks(std::span<const ParquetChunk> chunks) {

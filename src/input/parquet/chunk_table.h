@@ -18,7 +18,6 @@ struct ParquetChunk {
   uint16_t codec = 0;            // As the file stores it. 0 is no compression.
   // Arrow before 3.0 marked compressed version 2 pages as uncompressed.
   bool is_always_compressed = false;
-  uint32_t page_signature = 0;  // See page_verification.h. 0 if it is unknown.
 };
 
 // The column chunks of one file, in about 8 bytes each. Immutable, and cheap to copy.

@@ -14,7 +14,6 @@
 #include "input/inventory/inspection_reservation.h"
 #include "input/io/cache_generation.h"
 #include "input/io/object_chunk_cache.h"
-#include "input/parquet/page_verification.h"
 #include "input/parquet/thrift_reader.h"
 #include "input/paths/file_uri.h"
 #include "model/json_field.h"
@@ -31,7 +30,6 @@ struct LeafChunk {
   uint64_t offset = 0;
   uint64_t size = 0;
   uint32_t dictionary_size = 0;
-  uint32_t page_signature = 0;
   uint16_t codec = 0;
   bool is_in_other_file = false;
   Range offset_index;
@@ -84,35 +82,15 @@ Bytes read_footer_bytes(const FileReader& reader, std::optional<InspectionReserv
   return footer;
 }
 
-// The constants in the next four functions are field ids of parquet.thrift.
-void parse_page_counts(ThriftReader& reader, PageSignature& signature) {
-  enum : uint8_t { kPageType = 1, kEncoding, kPageCount };
-  for (uint64_t count = reader.read_struct_count(); count > 0; --count) {
-    const ThriftIntegers fields = reader.read_struct();
-    if (fields.has_field(kPageType) && fields.has_field(kEncoding) && fields.has_field(kPageCount))
-      signature.add_pages(fields.get_field(kPageType), fields.get_field(kEncoding), fields.get_field(kPageCount));
-  }
-}
-
-LeafChunk parse_chunk(ThriftReader& reader, bool needs_signature) {
+// The constants in the next three functions are field ids of parquet.thrift.
+LeafChunk parse_chunk(ThriftReader& reader) {
   enum : uint8_t { kFilePath = 1, kMetadata = 3, kIndexOffset, kIndexSize, kCryptoMetadata = 8 };
   enum : uint8_t { kCodec = 4, kValueCount, kUncompressedSize, kStoredSize, kDataOffset = 9, kDictionaryOffset = 11 };
   LeafChunk chunk;
   ThriftIntegers fields;
-  PageSignature signature;
-  const auto read_metadata_field = [&](ThriftField field) {
-    constexpr ThriftField kPageCounts{13, ThriftType::kList};
-    if (!needs_signature || field != kPageCounts) return;
-    ThriftReader list_reader(reader.read_encoded_value(field.type));
-    try {
-      parse_page_counts(list_reader, signature);
-    } catch (const parquet::ParquetException&) {
-      signature = {};  // The field is optional.
-    }
-  };
   const ThriftIntegers locations = reader.read_struct([&](ThriftField field) {
     if (field == ThriftField{kFilePath, ThriftType::kBinary}) chunk.is_in_other_file = !reader.read_binary().empty();
-    if (field == ThriftField{kMetadata, ThriftType::kStruct}) fields = reader.read_struct(read_metadata_field);
+    if (field == ThriftField{kMetadata, ThriftType::kStruct}) fields = reader.read_struct();
     if (field.id == kCryptoMetadata) throw parquet::ParquetException("encrypted columns are not supported");
   });
   if (locations.has_field(kIndexOffset) && locations.has_field(kIndexSize)) {
@@ -122,8 +100,6 @@ LeafChunk parse_chunk(ThriftReader& reader, bool needs_signature) {
   chunk.value_count = fields.get_field(kValueCount);
   chunk.size = fields.get_field(kStoredSize);
   if (fields.has_field(kUncompressedSize)) chunk.uncompressed_size = fields.get_field(kUncompressedSize);
-  signature.add_uncompressed_bytes(chunk.uncompressed_size);
-  chunk.page_signature = signature.compute_signature();
   chunk.codec = std::min<int32_t>(fields.get_size(kCodec), UINT16_MAX);
   chunk.offset = fields.get_field(kDataOffset);
   if (fields.has_field(kDictionaryOffset) && fields.get_field(kDictionaryOffset) > 0) {
@@ -133,20 +109,19 @@ LeafChunk parse_chunk(ThriftReader& reader, bool needs_signature) {
   return chunk;
 }
 
-RowGroup parse_row_group(ThriftReader& reader, size_t expected_chunk_count, bool needs_signatures) {
+RowGroup parse_row_group(ThriftReader& reader, size_t expected_chunk_count) {
   enum : uint8_t { kChunks = 1, kRowCount = 3 };
   RowGroup group;
   group.chunks.reserve(expected_chunk_count);
   const ThriftIntegers fields = reader.read_struct([&](ThriftField field) {
     if (field != ThriftField{kChunks, ThriftType::kList}) return;
-    for (uint64_t count = reader.read_struct_count(); count > 0; --count)
-      group.chunks.push_back(parse_chunk(reader, needs_signatures));
+    for (uint64_t count = reader.read_struct_count(); count > 0; --count) group.chunks.push_back(parse_chunk(reader));
   });
   group.row_count = fields.get_field(kRowCount);
   return group;
 }
 
-FileMetadata parse_metadata(ByteView bytes, bool needs_signatures) {
+FileMetadata parse_metadata(ByteView bytes) {
   enum : uint8_t { kSchema = 2, kRowCount, kRowGroups, kKeyValues, kWriterName };
   ThriftReader reader(bytes);
   FileMetadata metadata;
@@ -159,7 +134,7 @@ FileMetadata parse_metadata(ByteView bytes, bool needs_signatures) {
     if (field != ThriftField{kRowGroups, ThriftType::kList}) return;
     for (uint64_t count = reader.read_struct_count(); count > 0; --count) {
       const size_t chunk_count = metadata.row_groups.empty() ? 0 : metadata.row_groups.back().chunks.size();
-      metadata.row_groups.push_back(parse_row_group(reader, chunk_count, needs_signatures));
+      metadata.row_groups.push_back(parse_row_group(reader, chunk_count));
     }
   });
   if (metadata.encoded_schema.empty()) throw parquet::ParquetException("the schema is missing");
@@ -217,7 +192,7 @@ ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size)
       if (leaf_index < 0) continue;
       const LeafChunk& chunk = chunks[leaf_index];
       column_chunks.back() = {locate_chunk(chunk, row_count, file_size), chunk.dictionary_size, chunk.codec,
-                              is_always_compressed, chunk.page_signature};
+                              is_always_compressed};
       const uint64_t max_page_bytes = std::min<uint64_t>(column_chunks.back().bytes.size(), INT32_MAX) +
                                       std::min<uint64_t>(chunk.uncompressed_size, INT32_MAX);
       footer.max_page_bytes = std::max(footer.max_page_bytes, max_page_bytes);
@@ -295,8 +270,8 @@ ParquetFooter read_parquet_footer(const FileReader& reader, FooterCaching cachin
   try {
     std::optional<InspectionReservation> reservation;
     const Bytes bytes = read_footer_bytes(reader, reservation);
-    const bool needs_signatures = reader.find_unconfirmed_reader() != nullptr;
-    ParquetFooter footer = convert_metadata(parse_metadata(bytes, needs_signatures), reader.get_size());
+
+    ParquetFooter footer = convert_metadata(parse_metadata(bytes), reader.get_size());
     footer.checksum = compute_checksum(bytes);
     if (caching == FooterCaching::kFindAndKeep && may_be_kept && (reader.is_remote() || bytes.size() >= kMinKeptBytes))
       keep_footer(reader, footer);

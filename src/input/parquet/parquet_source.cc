@@ -7,8 +7,6 @@
 #include "common/canonical_json.h"
 #include "common/io_task_runner.h"
 #include "input/cells/filtered_rows.h"
-#include "input/io/cache_generation.h"
-#include "input/parquet/page_verification.h"
 #include "input/parquet/parquet_column.h"
 #include "input/parquet/table_columns.h"
 #include "input/paths/synthetic_uri.h"
@@ -313,25 +311,6 @@ std::optional<IndexedPages> ParquetSource::find_pages(size_t file_index, const P
   return get_offset_index(file_index, group)->find_pages(chunk.bytes, footer.get_rows(group).size(), rows);
 }
 
-FileExtent ParquetSource::create_extent(const std::shared_ptr<const FileReader>& reader, const ParquetChunk& chunk,
-                                        uint64_t row_count, Range bytes) {
-  if (chunk.page_signature == 0 || bytes != chunk.bytes || get_cache_generation(reader->get_uri()) > 0)
-    return {reader, bytes};
-  std::shared_ptr<const FileReader> unconfirmed_reader = reader->find_unconfirmed_reader();
-  if (!unconfirmed_reader) return {reader, bytes};
-  if (const std::lock_guard lock(page_probe_mutex_); !has_probed_pages_) {
-    verifies_pages_ = has_verifiable_pages(*reader, chunk);
-    has_probed_pages_ = true;
-  }
-  if (!verifies_pages_) return {reader, bytes};
-  return {std::move(unconfirmed_reader), bytes, [this, reader, chunk, row_count](ByteView content) {
-            if (is_intact_chunk(*reader, chunk, row_count, content)) return true;
-            // Another writer's files, or a faulty network, would cost three requests for each chunk.
-            verifies_pages_ = false;
-            return false;
-          }};
-}
-
 void ParquetSource::add_extents(const FileSlice& slice, const ParquetFooter& footer, size_t column_index,
                                 const std::shared_ptr<const FileReader>& reader, std::vector<FileExtent>& extents) {
   const size_t file_index = slice.file_index;
@@ -349,8 +328,7 @@ void ParquetSource::add_extents(const FileSlice& slice, const ParquetFooter& foo
       index = {.prefix = {chunk.bytes.begin, pages.begin + size}};
     }
     for (const Range bytes : {index->prefix, index->pages}) {
-      if (!bytes.empty() && bytes.size() <= max_extent_bytes_)
-        extents.push_back(create_extent(reader, chunk, footer.get_rows(group).size(), bytes));
+      if (!bytes.empty() && bytes.size() <= max_extent_bytes_) extents.push_back({reader, bytes});
     }
   }
 }

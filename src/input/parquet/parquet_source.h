@@ -72,9 +72,6 @@ class ParquetSource {
   std::shared_ptr<const OffsetIndex> get_offset_index(size_t file_index, size_t group);
   std::optional<IndexedPages> find_pages(size_t file_index, const ParquetFooter& footer, size_t group,
                                          const ParquetChunk& chunk, Range rows);
-  // Returns the extent of `bytes` in a chunk of `row_count` rows.
-  FileExtent create_extent(const std::shared_ptr<const FileReader>& reader, const ParquetChunk& chunk,
-                           uint64_t row_count, Range bytes);
   void add_extents(const FileSlice& slice, const ParquetFooter& footer, size_t column_index,
                    const std::shared_ptr<const FileReader>& reader, std::vector<FileExtent>& extents);
   std::unique_ptr<ReadPipeline::Read> plan_extents(const std::string& column_name, std::span<const FileSlice> slices);
@@ -88,9 +85,6 @@ class ParquetSource {
   const bool uses_offset_indices_;
   const uint64_t max_extent_bytes_;  // Larger parts of a chunk are streamed.
   FooterLoader footers_;
-  std::mutex page_probe_mutex_;
-  bool has_probed_pages_ = false;
-  std::atomic<bool> verifies_pages_ = false;  // Whether whole chunks are fetched without a confirming request.
   WorkClaims file_claims_;
   std::vector<PageIndex> page_indices_;  // For each file.
   PageSizes page_sizes_;

@@ -4,30 +4,11 @@
 
 #include <random>
 
-#include "input/parquet/page_verification.h"
-#include "input/parquet/parquet_column.h"
 #include "unit/input/memory_file_reader.h"
 #include "unit/input/parquet_encoding.h"
 
 namespace exactsplit {
 namespace {
-
-// Makes read_parquet_footer compute page signatures, as it does over plain HTTP.
-class ConfirmingReader final : public FileReader {
- public:
-  explicit ConfirmingReader(ByteView content) : FileReader("memory://a", {"1", content.size()}), content_(content) {}
-
-  [[nodiscard]] std::shared_ptr<const FileReader> find_unconfirmed_reader() const override {
-    return std::make_shared<MemoryFileReader>(get_uri(), content_);
-  }
-
- private:
-  void read_range(uint64_t offset, std::span<char> destination) const override {
-    content_.copy(destination.data(), destination.size(), offset);
-  }
-
-  ByteView content_;
-};
 
 Bytes encode_file(parquet::WriterProperties::Builder* builder) {
   return encode_parquet({{"a", parse_array(arrow::float64(), "[1, null, 2, 2, 7, 9]")},
@@ -48,8 +29,7 @@ TEST(ChunkTableTest, ReturnsRandomChunks) {
     chunk = {{offset, offset + (random() >> 30)},
              static_cast<uint32_t>(random()),
              static_cast<uint16_t>(random()),
-             random() % 2 == 0,
-             static_cast<uint32_t>(random())};
+             random() % 2 == 0};
   }
   const ChunkTable table(chunks);
   ASSERT_EQ(table.get_chunk_count(), chunks.size());
@@ -62,7 +42,7 @@ TEST(FooterBatchTest, DecodesFootersOfTwoSchemasAndNoTruncatedOne) {
   const Bytes second_file = encode_parquet({{"x", parse_array(arrow::utf8(), R"(["a"])")}});
   std::vector<ParquetFooter> footers;
   for (const Bytes& file : {first_file, first_file, second_file})
-    footers.push_back(read_parquet_footer(ConfirmingReader(file)));
+    footers.push_back(read_parquet_footer(MemoryFileReader("memory://a", file)));
   footers[1].unsupported_types = {{"a", "duration[us]"}};
   footers[1].calendar = {.has_dates = true, .is_utc = true};
   const Bytes bytes = encode_footers(footers);
@@ -92,66 +72,6 @@ TEST(FooterBatchTest, KeepsMostBatchesWhenFirstFilesAreRemoved) {
   };
   EXPECT_EQ(list_ends(0).back(), uris.size());
   EXPECT_EQ(list_ends(7), list_ends(0));
-}
-
-TEST(PageVerificationTest, AcceptsOnlyVersion1PagesWithChecksums) {
-  for (const bool has_checksums : {false, true}) {
-    for (const auto version : {parquet::ParquetDataPageVersion::V1, parquet::ParquetDataPageVersion::V2}) {
-      parquet::WriterProperties::Builder builder;
-      if (has_checksums) builder.enable_page_checksum();
-      const Bytes file = encode_file(builder.data_page_version(version));
-      const ConfirmingReader reader(file);
-      const ParquetChunk chunk = read_parquet_footer(reader).get_chunk(0, 1);
-      const bool is_expected = has_checksums && version == parquet::ParquetDataPageVersion::V1;
-      EXPECT_EQ(has_verifiable_pages(reader, chunk), is_expected);
-      EXPECT_EQ(is_intact_chunk(reader, chunk, 4, ByteView(file).substr(chunk.bytes.begin, chunk.bytes.size())),
-                is_expected);
-    }
-  }
-}
-
-// Returns nothing for a refusal.
-std::optional<Bytes> read_first_rows(ByteView file, const ParquetFooter& footer, size_t column_index) {
-  ByteWriter values;
-  const NumericConsumer consume = [&](uint64_t /*offset*/, NumericBatch batch) {
-    std::visit(
-        [&](auto numbers) {
-          for (const auto number : numbers) values.write_fixed(number);
-        },
-        batch);
-  };
-  const RowPredicate is_ignored;
-  NumberSink sink(consume, {}, is_ignored);
-  PageIndex page_index;
-  try {
-    read_parquet_column({MemoryFileReader("memory://a", file), footer, page_index}, column_index, {0, 4}, sink);
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-  return values.take_bytes();
-}
-
-TEST(PageVerificationTest, AcceptsNoChangedByteThatChangesValues) {
-  parquet::WriterProperties::Builder builder;
-  const Bytes file = encode_file(builder.enable_page_checksum());
-  const ConfirmingReader reader(file);
-  const ParquetFooter footer = read_parquet_footer(reader);
-  for (const size_t column_index : {0, 1}) {
-    const ParquetChunk chunk = footer.get_chunk(0, column_index);
-    const Bytes expected_values = read_first_rows(file, footer, column_index).value();
-    ASSERT_TRUE(is_intact_chunk(reader, chunk, 4, ByteView(file).substr(chunk.bytes.begin, chunk.bytes.size())));
-    for (uint64_t offset = chunk.bytes.begin; offset < chunk.bytes.end; ++offset) {
-      for (int mask = 1; mask < 256; ++mask) {
-        Bytes corrupt_file = file;
-        corrupt_file[offset] = static_cast<char>(file[offset] ^ mask);
-        if (!is_intact_chunk(reader, chunk, 4, ByteView(corrupt_file).substr(chunk.bytes.begin, chunk.bytes.size())))
-          continue;
-        // A wrong size of the dictionary is refused, and the job's restart then confirms its reads.
-        EXPECT_EQ(read_first_rows(corrupt_file, footer, column_index).value_or(expected_values), expected_values)
-            << "offset=" << offset << ", mask=" << mask;
-      }
-    }
-  }
 }
 
 }  // namespace

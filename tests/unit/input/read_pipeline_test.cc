@@ -58,7 +58,7 @@ class ReadPipelineTest : public testing::Test {
   }
 
   void consume_read(size_t index) {
-    for (const auto& [reader, bytes, is_intact] : extents_[index]) {
+    for (const auto& [reader, bytes] : extents_[index]) {
       EXPECT_TRUE(reads_[index]->take_extent(*reader, bytes.begin) == content_.substr(bytes.begin, bytes.size()));
       EXPECT_LE(cache_->get_statistics().reserved_bytes, job_cache_->get_capacity_bytes() / 4);
     }
