@@ -42,6 +42,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Noticing a changed input file](input-versions.md)
 - [Reading from a throttled S3](s3-throttling.md)
 - [The CPU time and the number of requests to S3](s3-reads.md)
+- [Large ranges from many S3 objects](s3-ranges.md)
 - [AWS profiles: keys, processes and endpoints](aws-profiles.md)
 - [The SDK's credential chain does not replace our provider](aws-credential-chain.md)
 - [Only process isolation bounds the workers that a crashing file ends](reader-isolation.md)

@@ -352,6 +352,17 @@ void BinSource::prepare_blocks(RowRange shard, const ManifestColumn& column) con
   }
 }
 
+bool BinSource::load_block(RowRange shard, RowRange rows, const ManifestColumn& column) const {
+  const BlockColumn stored = describe_column(column);
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  const auto piece = std::ranges::find(pieces->pieces, rows, &Piece::rows);
+  if (piece == pieces->pieces.end() || !blocks_.can_keep_block(*piece, stored)) return false;
+  const size_t index = piece - pieces->pieces.begin();
+  read_input(*pieces, *stored.column, {{index, index + 1}, [](const Piece&) { return true; }, create_inserter(stored)},
+             {});
+  return true;
+}
+
 SharedBuffer BinSource::extract_block(const ShardPieces& shard, size_t index, const BlockColumn& column,
                                       const PieceBlock& found) const {
   const Piece& piece = shard.pieces[index];

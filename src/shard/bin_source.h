@@ -113,6 +113,9 @@ class BinSource {
   [[nodiscard]] bool has_blocks(RowRange shard, const ManifestColumn& column) const;
   // Builds and keeps the column's missing blocks, whatever the job's policy for keeping them is.
   void prepare_blocks(RowRange shard, const ManifestColumn& column) const;
+  // Builds and keeps the column's block of `rows`, which are the shard's rows in one stripe. Returns false instead if
+  // there is no room.
+  [[nodiscard]] bool load_block(RowRange shard, RowRange rows, const ManifestColumn& column) const;
   // Loads those of the column's blocks that this worker has. They can be read at least while the result is held.
   [[nodiscard]] std::shared_ptr<void> pin_blocks(RowRange shard, const ManifestColumn& column) const;
   // Returns the blocks of `columns`, and what else reading them needs. Builds those that this worker lacks.

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "step/block_loading.h"
+
 namespace exactsplit {
 namespace {
 
-class ExtendedStep final : public Step {
+class ExtendedStep final : public Step, public BlockLoading {
  public:
   ExtendedStep(std::unique_ptr<Step> step, std::unique_ptr<Step> extension)
       : step_(std::move(step)),
@@ -33,6 +35,16 @@ class ExtendedStep final : public Step {
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
     return select_step({tile_index}).list_reads(convert_task({tile_index}).tile_index, shard);
+  }
+
+  [[nodiscard]] bool can_load_blocks(uint32_t tile_index) const override {
+    const auto* step = dynamic_cast<const BlockLoading*>(&select_step({tile_index}));
+    return step != nullptr && step->can_load_blocks(convert_task({tile_index}).tile_index);
+  }
+
+  [[nodiscard]] bool load_block(uint32_t tile_index, RowRange shard, const ColumnRead& read) const override {
+    return dynamic_cast<const BlockLoading&>(select_step({tile_index}))
+        .load_block(convert_task({tile_index}).tile_index, shard, read);
   }
 
   Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) override {

@@ -8,6 +8,14 @@
 #include "common/error.h"
 
 namespace exactsplit {
+namespace {
+
+std::string_view get_rate_text() {
+  const char* const variable = std::getenv("EXACTSPLIT_S3_REQUEST_RATE");
+  return variable != nullptr ? variable : "";
+}
+
+}  // namespace
 
 std::shared_ptr<void> RequestQuota::divide_rate(size_t worker_count) {
   const std::lock_guard lock(mutex_);
@@ -22,11 +30,12 @@ double RequestQuota::get_own_rate() const {
   return total_rate_ / static_cast<double>(*worker_counts_.rbegin());
 }
 
+bool has_configured_request_rate() { return !get_rate_text().empty(); }
+
 double get_configured_request_rate() {
   // With RequestPacer's bursts, no second exceeds the 5,500 GET requests that Amazon S3 allows a prefix.
   constexpr double kDefaultRate = 5000;
-  const char* const variable = std::getenv("EXACTSPLIT_S3_REQUEST_RATE");
-  const std::string_view text = variable != nullptr ? variable : "";
+  const std::string_view text = get_rate_text();
   if (text.empty()) return kDefaultRate;
   uint32_t rate = 0;
   if (std::from_chars(text.begin(), text.end(), rate).ptr != text.end() || rate == 0) {

@@ -23,6 +23,9 @@ class RequestQuota : public std::enable_shared_from_this<RequestQuota> {
   std::multiset<size_t> worker_counts_ = {1};
 };
 
+// Returns whether EXACTSPLIT_S3_REQUEST_RATE is set.
+bool has_configured_request_rate();
+
 // Returns EXACTSPLIT_S3_REQUEST_RATE, or its default. Throws kRefused unless it is a positive integer.
 double get_configured_request_rate();
 

@@ -232,7 +232,7 @@ class S3Client::Implementation {
       if (is_denial(error)) credentials_->record_denial();
       if (options_.is_paced && is_throttling(error)) {
         pacer.record_throttling();
-        throttling_end_time_ = std::chrono::steady_clock::now() + kThrottlingDuration;
+        throttling_end_time_ = limit_end_time_ = std::chrono::steady_clock::now() + kThrottlingDuration;
         deadline = std::max(deadline, pacer.get_last_success_time() + options_.timeout);
       } else if (is_throttling(error)) {
         throttling_monitor_.record_throttling(std::chrono::steady_clock::now());
@@ -400,7 +400,8 @@ class S3Client::Implementation {
   void wait_to_send(RequestPacer& pacer) {
     // A higher rate delays only bursts of small requests.
     constexpr double kMaxThrottlingRate = 256;
-    const double max_rate = quota_->get_own_rate();
+    const bool is_limited = options_.always_limits_rate || std::chrono::steady_clock::now() < limit_end_time_.load();
+    const double max_rate = is_limited ? quota_->get_own_rate() : std::numeric_limits<double>::infinity();
     if (pacer.wait_to_send(max_rate) && max_rate < kMaxThrottlingRate)
       throttling_end_time_ = std::chrono::steady_clock::now() + kThrottlingDuration;
   }
@@ -452,6 +453,7 @@ class S3Client::Implementation {
   std::once_flag scheme_flag_;
   bool uses_plain_http_ = false;  // Set under scheme_flag_.
   std::atomic<std::chrono::steady_clock::time_point> throttling_end_time_;
+  std::atomic<std::chrono::steady_clock::time_point> limit_end_time_;  // Only the server's throttling extends it.
   std::atomic<uint64_t> success_count_ = 0;
   ThrottlingMonitor throttling_monitor_;
   std::mutex mutex_;
@@ -630,6 +632,7 @@ uint64_t S3Client::get_success_count() const { return implementation_->get_succe
 
 std::shared_ptr<S3Client> create_input_s3_client() {
   return std::make_shared<S3Client>(S3Options{.total_request_rate = get_configured_request_rate(),
+                                              .always_limits_rate = has_configured_request_rate(),
                                               .confirms_responses = true,
                                               .retry_budget = get_process_retry_budget()});
 }

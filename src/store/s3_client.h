@@ -49,6 +49,8 @@ struct S3Options {
       10000};  // Aborts a connection attempt, or a transfer below the minimum speed.
   // The requests a second that all workers together may send to a bucket. See divide_request_rate.
   double total_request_rate = std::numeric_limits<double>::infinity();
+  // Otherwise the total rate delays requests only for 10 s after the server has throttled one.
+  bool always_limits_rate = false;
   std::chrono::milliseconds credential_process_timeout{30000};
   // Whether a read over plain HTTP is repeated until two consecutive responses agree. It throws kUnavailable if none
   // do, except for a listing, whose objects may keep changing. A write is repeated if its status would refuse it.
@@ -108,7 +110,7 @@ class S3Client {
   // Does nothing if the object is absent.
   void delete_object(const S3Location& location);
 
-  // Returns the requests a second that the client now sends to `bucket` at most, or infinity.
+  // Returns the requests a second that the client should now send to `bucket` at most, or infinity.
   [[nodiscard]] double get_rate_limit(const std::string& bucket);
 
   // Limits the client to an equal share of S3Options::total_request_rate, until the result is destroyed.

@@ -18,6 +18,8 @@ constexpr StorageProfile kS3Profile{64 * kMebibyte, 4096 * kMebibyte};
 
 // Each extent adds this to its size in the order, so that bookkeeping stays a small fraction of the buffers' memory.
 constexpr uint64_t kExtentOverheadBytes = 2048;
+// One connection's speed is limited, also if requests are large.
+constexpr uint64_t kConcurrentRequestCount = 8;
 constexpr size_t kMaxExtentCount = size_t{1} << 18;
 // A thread's scratch memory has room for these requests of its current read, even if nothing can be reserved.
 constexpr uint64_t kScratchBytes = 2 * kMebibyte;
@@ -40,8 +42,10 @@ std::unique_ptr<ReadPipeline::Read> ReadPipeline::plan_read(std::vector<FileExte
   const std::lock_guard lock(mutex_);
   if (!account_) account_ = std::make_shared<MemoryAccount>();
   read->positions_.begin = end_position_;
+  const uint64_t concurrent_bytes = kConcurrentRequestCount * extents.front().reader->get_merged_read_size();
   for (FileExtent& extent : extents) {
-    const uint64_t min_distance = std::min(get_profile(*extent.reader).min_prefetch_distance, max_held_bytes_ / 3);
+    const uint64_t min_distance =
+        std::min(std::max(get_profile(*extent.reader).min_prefetch_distance, concurrent_bytes), max_held_bytes_ / 3);
     prefetch_distance_ = std::max(prefetch_distance_, min_distance);
     planning_distance_ = std::max(planning_distance_, 2 * get_merge_distance(*extent.reader));
     const FileOffset key{extent.reader.get(), extent.bytes.begin};

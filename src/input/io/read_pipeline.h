@@ -38,6 +38,9 @@ class ReadPipeline {
   // Starts the requests of the reads that are due soon after `position`, as far as memory allows.
   void prefetch_from(uint64_t position);
 
+  // Returns the greatest distance in the order between extents of the reader's file that share a request.
+  [[nodiscard]] uint64_t get_merge_distance(const FileReader& reader) const;
+
  private:
   struct PlannedExtent : FileExtent {
     uint64_t position = 0;
@@ -51,7 +54,6 @@ class ReadPipeline {
   bool try_start_merged_request(ExtentMap::iterator extent, uint64_t read_size_bytes);
   void start_request(ExtentMap::iterator first, ExtentMap::iterator end, Range bytes);
   bool try_reserve(uint64_t size_bytes);
-  [[nodiscard]] uint64_t get_merge_distance(const FileReader& reader) const;
 
   JobCache& cache_;
   const uint64_t max_held_bytes_;

@@ -75,6 +75,16 @@ ColumnReads HistogramStep::list_reads(uint32_t tile_index, RowRange shard) const
   return counter_.list_reads(shard, get_columns({tile_index}));
 }
 
+bool HistogramStep::can_load_blocks(uint32_t /*tile_index*/) const {
+  return input_.source.caches_bins(Reuse::kExpected);
+}
+
+bool HistogramStep::load_block(uint32_t tile_index, RowRange shard, const ColumnRead& read) const {
+  const ColumnSpan columns = get_columns({tile_index});
+  const auto column = std::ranges::find(columns, read.column_name, &ManifestColumn::name);
+  return column != columns.end() && input_.source.load_block(shard, read.rows, **column);
+}
+
 bool HistogramStep::has_column_sums(const TileTask& task) const {
   return input_.column_sums != nullptr && get_tile(task).node_sets.begin == 0;
 }

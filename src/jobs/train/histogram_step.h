@@ -8,6 +8,7 @@
 #include "counting/statistic.h"
 #include "jobs/train/tile_plan.h"
 #include "shard/node_counter.h"
+#include "step/block_loading.h"
 #include "step/summary_step.h"
 
 namespace exactsplit {
@@ -42,12 +43,14 @@ struct HistogramStepInput {
 };
 
 // A step whose partials are those of NodeCounter for the columns and nodes of a tile.
-class HistogramStep : public Step {
+class HistogramStep : public Step, public BlockLoading {
  public:
   [[nodiscard]] StepLayout get_layout() const final { return layout_; }
   Bytes compute_partial(const TileTask& task, RowRange shard) final;
   std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) final;
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const final;
+  [[nodiscard]] bool can_load_blocks(uint32_t tile_index) const final;
+  [[nodiscard]] bool load_block(uint32_t tile_index, RowRange shard, const ColumnRead& read) const final;
   Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) final;
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) final;
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <ranges>
 
+#include "common/even_runs.h"
 #include "input/dataset.h"
 #include "model/job.h"
 
@@ -135,6 +136,14 @@ void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_
   });
 }
 
+// Orders the tiles so that consecutive column groups have different holders, if each holder has one run of them.
+void interleave_runs(std::vector<HistogramTile>& tiles, uint32_t width) {
+  std::map<std::optional<uint32_t>, size_t> rounds;
+  for (const HistogramTile& tile : tiles) rounds.try_emplace(tile.layout.column_group);
+  for (size_t rank = 0; auto& entry : rounds) entry.second = compute_run_offset(rank++, rounds.size(), width);
+  std::ranges::stable_sort(tiles, {}, [&](const HistogramTile& tile) { return rounds.at(tile.layout.column_group); });
+}
+
 // Consecutive column groups have different holders. Alternating between them gives tiles that run at the same time
 // nearby indices, and keeps each holder's columns in order.
 void interleave_holders(std::vector<HistogramTile>& tiles, uint32_t width) {
@@ -160,7 +169,8 @@ TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass
           .keeps_column_order = context.dataset->is_remote() || reads_files,
           .find_column_group = [dataset = context.dataset](
                                    const ManifestColumn& column) { return dataset->get_column_group(column.name); },
-          .state_bytes_per_row = kShardStateBytesPerRow + (context.job->settings.sums ? kSumStateBytesPerRow : 0)};
+          .state_bytes_per_row = kShardStateBytesPerRow + (context.job->settings.sums ? kSumStateBytesPerRow : 0),
+          .has_adjacent_groups = context.dataset->is_remote()};
 }
 
 uint32_t find_max_bin_count(ColumnSpan columns) {
@@ -188,6 +198,8 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan col
       }
     }
   }
+  if (input.cluster.row_group_width > 1 && input.has_adjacent_groups)
+    interleave_runs(tiles, input.cluster.row_group_width);
   if (input.cluster.row_group_width > 1) interleave_holders(tiles, input.cluster.row_group_width);
   // With few columns, all members would otherwise wait for one that merges and scores several tiles.
   if (!input.has_fixed_owners && tiles.size() <= input.cluster.worker_count) {

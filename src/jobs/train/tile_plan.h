@@ -37,6 +37,7 @@ struct TilePlanInput {
   bool has_fixed_owners = true;     // The owner of a column may retain its histograms for the next step.
   std::function<uint32_t(const ManifestColumn&)> find_column_group;  // If empty, members count their own rows.
   uint64_t state_bytes_per_row = kShardStateBytesPerRow;
+  bool has_adjacent_groups = false;  // Each holder has one run of column groups.
 };
 
 TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass);

@@ -5,6 +5,8 @@
 #include <ranges>
 #include <vector>
 
+#include "common/even_runs.h"
+
 namespace exactsplit {
 namespace {
 
@@ -15,7 +17,7 @@ constexpr double kMinSpeedup = 1.05;
 
 class ColumnDealer {
  public:
-  ColumnDealer(std::string_view group_sizes, std::span<const ColumnHolder> holders)
+  ColumnDealer(std::string_view group_sizes, std::span<const ColumnHolder> holders, bool deals_runs)
       : group_sizes_(group_sizes), holders_(holders), loads_(holders.size()), held_groups_(holders.size()) {
     for (size_t offset = 0; offset < holders.size(); ++offset) {
       if (holders[offset].speed > 0) offsets_.push_back(offset);
@@ -23,6 +25,11 @@ class ColumnDealer {
     for (size_t group = 0; group < group_sizes.size(); ++group) {
       if (get_size(group) > 0) groups_.push_back(group);
     }
+    if (!deals_runs) return;
+    std::vector<size_t> rounds(group_sizes.size());
+    for (size_t rank = 0; rank < groups_.size(); ++rank)
+      rounds[groups_[rank]] = compute_run_offset(rank, groups_.size(), holders.size());
+    std::ranges::stable_sort(groups_, {}, [&](size_t group) { return rounds[group]; });
   }
 
   wire::RowGroup deal_groups(std::string_view aligned_holders) {
@@ -148,7 +155,7 @@ class ColumnDealer {
   std::string_view group_sizes_;
   std::span<const ColumnHolder> holders_;
   std::vector<size_t> offsets_;  // Of the holders with a speed.
-  std::vector<size_t> groups_;   // With at least one column.
+  std::vector<size_t> groups_;   // With at least one column, in the order of their tiles.
   std::vector<double> loads_;    // By offset: the time of its groups.
   std::vector<std::vector<size_t>> held_groups_;
 };
@@ -156,8 +163,8 @@ class ColumnDealer {
 }  // namespace
 
 wire::RowGroup assign_column_groups(std::string_view group_sizes, std::span<const ColumnHolder> holders,
-                                    std::string_view aligned_holders) {
-  return ColumnDealer(group_sizes, holders).deal_groups(aligned_holders);
+                                    std::string_view aligned_holders, bool deals_runs) {
+  return ColumnDealer(group_sizes, holders, deals_runs).deal_groups(aligned_holders);
 }
 
 }  // namespace exactsplit

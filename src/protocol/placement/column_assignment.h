@@ -19,7 +19,8 @@ struct ColumnHolder {
 // they must be built again, and else has the same offset in all row groups. The last groups, whose tiles run last, get
 // a second holder as far as there is room.
 // `aligned_holders` is empty, or has the holders of another row group, which are preferred among those with the blocks.
+// With `deals_runs`, a holder's new groups are adjacent, so that it reads them from S3 in one range.
 wire::RowGroup assign_column_groups(std::string_view group_sizes, std::span<const ColumnHolder> holders,
-                                    std::string_view aligned_holders);
+                                    std::string_view aligned_holders, bool deals_runs = false);
 
 }  // namespace exactsplit

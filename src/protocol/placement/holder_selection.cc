@@ -100,7 +100,8 @@ void write_row_groups(const PlanRequest& request, const Grid& grid, wire::Plan& 
     }
     wire::RowGroup& row_group = *plan.add_row_groups();
     if (holder_majority > 0 && !request.has_crashed_reader) {
-      row_group = assign_column_groups(request.job.column_groups(), holders, plan.row_groups(0).holders());
+      row_group = assign_column_groups(request.job.column_groups(), holders, plan.row_groups(0).holders(),
+                                       /*deals_runs=*/request.job.request_seconds() > 0);
     }
   }
 }

@@ -8,6 +8,7 @@
 #include "shard/bin_source.h"
 #include "shard/shard_history.h"
 #include "store/s3_client.h"
+#include "worker/engine/block_loader.h"
 #include "worker/engine/crash_reporter.h"
 #include "worker/engine/placement_summary.h"
 #include "worker/exchange/member_finder.h"
@@ -55,6 +56,7 @@ struct StepExecutor::TileAccumulator {
   ComputeTile action;
   uint64_t generation = 0;
   std::weak_ptr<ReadPlan> read_plan;           // Empty for a stolen tile.
+  std::weak_ptr<BlockLoader> block_loader;     // Likewise.
   std::vector<uint64_t> planned_task_indices;  // In read_plan, for each shard.
   RangeSet checked_rows;                       // The task checks the versions of their files.
   std::atomic<size_t> next_shard_index = 0;
@@ -237,21 +239,28 @@ void StepExecutor::start_action(AnnounceTiles action) {
   next_planned_task_index_ = 0;
   is_filling_cache_ = false;
   const size_t shard_count = announcement_->shards.size();
-  const auto list_reads = [step = step_.get(), tiles = announcement_, shard_count, plan = epoch_.plan,
-                           slot = epoch_.slot](uint64_t task_index) {
-    const uint32_t tile_index = tiles->tile_indices[task_index / shard_count];
-    const RowRange shard = tiles->shards[task_index % shard_count];
+  const auto list_reads = [step = step_.get(), tiles = announcement_, plan = epoch_.plan, slot = epoch_.slot](
+                              uint32_t tile_index, RowRange shard) {
     const bool is_counted = tiles->shared_tiles.contains(tile_index) || plan->find_row_member(shard.begin) == slot;
     return is_counted ? step->list_reads(tile_index, shard) : ColumnReads();
   };
-  replace_read_plan(
-      std::make_shared<ReadPlan>(*context_->dataset, announcement_->tile_indices.size() * shard_count, list_reads));
+  const auto list_task_reads = [list_reads, tiles = announcement_, shard_count](uint64_t task_index) {
+    return list_reads(tiles->tile_indices[task_index / shard_count], tiles->shards[task_index % shard_count]);
+  };
+  const Dataset& dataset = *context_->dataset;
+  const auto& [tile_indices, shards, shared_tiles] = *announcement_;
+  const auto* loading = dataset.is_remote() ? dynamic_cast<const BlockLoading*>(step_.get()) : nullptr;
+  replace_read_plan(std::make_shared<ReadPlan>(dataset, tile_indices.size() * shard_count, list_task_reads),
+                    loading != nullptr
+                        ? std::make_shared<BlockLoader>(dataset, *loading, tile_indices, shards, list_reads)
+                        : nullptr);
 }
 
-// The previous plan is destroyed after the lock is released.
-void StepExecutor::replace_read_plan(std::shared_ptr<ReadPlan> plan) {
+// The previous plan and loader are destroyed after the lock is released.
+void StepExecutor::replace_read_plan(std::shared_ptr<ReadPlan> plan, std::shared_ptr<BlockLoader> block_loader) {
   const std::lock_guard lock(read_plan_mutex_);
   read_plan_.swap(plan);
+  block_loader_.swap(block_loader);
 }
 
 // After an exception program_ is null, so the next call replays all decisions on a new program.
@@ -277,6 +286,7 @@ void StepExecutor::start_action(ComputeTile action) {
   const auto accumulator = std::make_shared<TileAccumulator>(std::move(action), generation_.load());
   if (const std::lock_guard lock(read_plan_mutex_); read_plan_ && !accumulator->action.is_stolen) {
     accumulator->read_plan = read_plan_;
+    accumulator->block_loader = block_loader_;
     accumulator->planned_task_indices = select_planned_tasks(accumulator->action, *read_plan_);
   }
   accumulator->checked_rows = select_checked_rows(accumulator->action);
@@ -313,6 +323,7 @@ void StepExecutor::submit_shard_loop(const std::shared_ptr<TileAccumulator>& acc
                                      bool is_continuation) {
   const ComputeTile& action = accumulator->action;
   const auto run_loop = [=, this] {
+    if (!load_blocks(accumulator, rank, is_continuation)) return;
     const size_t shard_index = accumulator->next_shard_index++;
     const size_t shard_count = accumulator->action.shards.size();
     // The task that submitted this one may have been outdated already.
@@ -321,6 +332,34 @@ void StepExecutor::submit_shard_loop(const std::shared_ptr<TileAccumulator>& acc
     if (!sum_shards(shard_index, *accumulator)) submit_shard_loop(accumulator, rank, /*is_continuation=*/true);
   };
   submit_task(action.is_stolen ? Activity::kStolen : Activity::kCount, action.token, action.task, {}, run_loop, rank);
+}
+
+bool StepExecutor::load_blocks(const std::shared_ptr<TileAccumulator>& accumulator, TaskRank rank,
+                               bool is_continuation) {
+  const std::shared_ptr<BlockLoader> block_loader = accumulator->block_loader.lock();
+  if (!block_loader || accumulator->generation != generation_ || !block_loader->has_tasks()) return true;
+  if (is_cold_) is_filling_cache_ = true;
+  if (!is_continuation) submit_shard_loop(accumulator, TaskRank::kIdleThread);
+  bool has_failed = false;
+  const auto run_work = [&](RowRange shard, const std::function<void()>& work) {
+    try {
+      const ReadingScope scope(loader_->get_job_id(), shard, loader_->get_definition().get_record_checksum());
+      work();
+    } catch (const std::exception& exception) {
+      post_task_error(accumulator->action.token, exception, shard);
+      has_failed = true;
+    }
+  };
+  for (const Stopwatch stopwatch; block_loader->has_tasks();) {
+    block_loader->run_next_task(run_work);
+    if (has_failed || accumulator->generation != generation_) return false;
+    record_task_times();
+    if (loader_->get_task_queue().should_release_thread(stopwatch.get_seconds())) {
+      submit_shard_loop(accumulator, rank, /*is_continuation=*/true);
+      return false;
+    }
+  }
+  return true;
 }
 
 bool StepExecutor::sum_shards(size_t first_shard_index, TileAccumulator& accumulator) {

@@ -11,6 +11,7 @@
 
 namespace exactsplit {
 
+class BlockLoader;
 class ReadPlan;
 class ShardHistory;
 
@@ -65,6 +66,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::vector<uint64_t> select_planned_tasks(const ComputeTile& action, ReadPlan& read_plan);
   void submit_shard_loop(const std::shared_ptr<TileAccumulator>& accumulator, TaskRank rank,
                          bool is_continuation = false);
+  // Runs the remaining tasks of the tile's BlockLoader. Returns false if the tile must not continue in this task.
+  bool load_blocks(const std::shared_ptr<TileAccumulator>& accumulator, TaskRank rank, bool is_continuation);
   // Returns false if it has left shards of the tile, so that another job gets the thread.
   bool sum_shards(size_t first_shard_index, TileAccumulator& accumulator);
   std::optional<Bytes> add_shard(size_t shard_index, const TileAccumulator& accumulator, PartialBuilder& builder);
@@ -72,7 +75,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   void begin_epoch(const BeginEpoch& epoch);
   PreparedStep prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions);
   void reserve_large_tiles(const StepLayout& layout);
-  void replace_read_plan(std::shared_ptr<ReadPlan> plan);
+  void replace_read_plan(std::shared_ptr<ReadPlan> plan, std::shared_ptr<BlockLoader> block_loader = nullptr);
   void advance_program(const DecisionLog& decisions);
 
   EngineResources& resources_;
@@ -93,7 +96,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   bool is_mount_missing_ = false;
 
   std::mutex read_plan_mutex_;
-  std::shared_ptr<ReadPlan> read_plan_;  // Of announcement_. Tasks are numbered by tile, and then by shard.
+  std::shared_ptr<ReadPlan> read_plan_;        // Of announcement_. Tasks are numbered by tile, and then by shard.
+  std::shared_ptr<BlockLoader> block_loader_;  // Of announcement_, if the input is on S3.
 
   std::mutex preparation_mutex_;  // Held for every use of program_.
   std::shared_mutex step_mutex_;  // Shared by tasks. Exclusive while the program advances.

@@ -97,6 +97,18 @@ TEST(PlacementTest, GivesTheLastColumnGroupsSecondHoldersAsFarAsThereIsRoom) {
   EXPECT_NE(holders[0], holders[1]);
 }
 
+TEST(PlacementTest, DealsAdjacentColumnGroupsOfRemoteInput) {
+  PlanRequest request = create_request(8, 25'000'000, 2000);
+  request.job.set_requested_row_group_width(8);
+  request.job.set_request_seconds(0.001);
+  const PlanPointer plan = build_plan(request).plan;
+  size_t boundary_count = 0;
+  for (uint32_t group = 1; group < 250; ++group)
+    boundary_count += plan->list_holders(0, group).front() != plan->list_holders(0, group - 1).front() ? 1 : 0;
+  EXPECT_EQ(boundary_count, 7);
+  for (Incarnation worker = 1; worker <= 8; ++worker) EXPECT_NEAR(count_held_groups(*plan, worker), 31.5, 0.5);
+}
+
 TEST(PlacementTest, ExemptsASlowMemberFromMergingWhereRowsCannotMove) {
   PlanRequest request = create_request(8, 8'000'000, 2000);
   request.job.set_has_local_input(true);
