@@ -338,7 +338,7 @@ bool StepExecutor::load_blocks(const std::shared_ptr<TileAccumulator>& accumulat
                                bool is_continuation) {
   const std::shared_ptr<BlockLoader> block_loader = accumulator->block_loader.lock();
   if (!block_loader || accumulator->generation != generation_ || !block_loader->has_tasks()) return true;
-  if (is_cold_) is_filling_cache_ = true;
+  is_filling_cache_ = true;  // A thief would read the same bytes again, in small requests.
   if (!is_continuation) submit_shard_loop(accumulator, TaskRank::kIdleThread);
   bool has_failed = false;
   const auto run_work = [&](RowRange shard, const std::function<void()>& work) {
