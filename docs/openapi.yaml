@@ -425,6 +425,10 @@ components:
             check_balance: {type: boolean, default: true, description: "evaluate, and diff with value: refuse confounded rows"}
             independent_rows: {type: boolean, default: false, description: "evaluate, and diff with value: accept repeated customers"}
             excluded_columns: {type: array, items: {type: string}, description: "evaluate, and diff with value: columns that the checks skip, like those of treatment.after_columns. Features and scores are always checked"}
+            outcome: {type: object, description: "evaluate, and diff with value: {column, resolution}, which replaces the policy's label or outcome"}
+            costs: {type: object, description: "evaluate, and diff with value: each treatment's cost, for an outcome"}
+            propensity_column: {type: string, description: "evaluate, and diff with value: the probability of each row's treatment"}
+            weight_column: {type: string, description: "evaluate, and diff with value: each row's sampling weight"}
             value: {type: boolean, default: false, description: "diff: also estimate the difference in value"}
             curves: {type: boolean, default: false, description: "evaluate: add each cutoff's curve"}
             reasons: {type: boolean, default: false, description: "apply: add each decision's conditions"}

@@ -34,6 +34,7 @@ CUTOFF_TYPES = (
 )
 LEAF_TYPES = {"leaf": "int64", "treatment": "string", "is_assigned": "bool"} | COUNT_TYPES
 INTERVAL_TYPES = dict.fromkeys(["estimate", "lower", "upper"], "float64")
+EFFECTIVE_ROW_TYPES = {"effective_row_count": "float64"}
 VALUE_NAMES = ["policy", "control", "best_single", "policy_minus_control", "policy_minus_best_single"]
 EVALUATED_CUTOFF_TYPES = (
     {"name": "string", "node": "int64", "threshold": "float64", "value": "float64", "scope_row_count": "int64"}
@@ -134,14 +135,20 @@ class Evaluation:
     @cached_property
     def values(self) -> pd.DataFrame:
         """The mean payoffs and their differences, with their 95% intervals, indexed by name."""
-        intervals = (self.document["value"][name] or {} for name in VALUE_NAMES)
-        return _create_table(intervals, INTERVAL_TYPES).set_axis(VALUE_NAMES)
+        has_sums = "roles" in self.document
+        names = VALUE_NAMES + (["logged", "policy_minus_logged"] if has_sums else [])
+        intervals = (self.document["value"][name] or {} for name in names)
+        return _create_table(intervals, INTERVAL_TYPES | (EFFECTIVE_ROW_TYPES if has_sums else {})).set_axis(names)
 
     @cached_property
     def leaves(self) -> pd.DataFrame:
         """As Policy.leaves, and the difference of the mean payoffs as `payoff_uplift`. Both have 95% intervals."""
         leaves = self.document["leaves"]
         table = _create_leaf_table(leaves, self.document["treatments"])
+        if "roles" in self.document:
+            values = (value or {} for leaf in leaves for value in leaf["values"])
+            payoffs = _create_table(values, {"estimate": "float64"} | EFFECTIVE_ROW_TYPES)
+            table = table.drop(columns="positive_rate").join(payoffs.rename(columns={"estimate": "mean_payoff"}))
         for name, key in (("uplift", "rate_uplift"), ("payoff_uplift", "uplift")):
             intervals = (interval or {} for leaf in leaves for interval in leaf.get(key, leaf["uplift"]))
             uplifts = _create_table(intervals, INTERVAL_TYPES)

@@ -134,7 +134,7 @@ const ProgramTraits& get_program_traits(std::string_view kind) {
 
 void validate_request(const std::string& kind, const nlohmann::json& parameters, const Job& job,
                       const Manifest* manifest) {
-  if (job.settings.sums && !get_program_traits(kind).freezes_columns)
+  if (job.settings.sums && !get_program_traits(kind).freezes_columns && kind != "profile")
     throw_refused("invalid job: the kind {} takes no outcome, weight_column or propensity_column", quote_text(kind));
   get_program_kind(kind).validate(parameters, job);
   if (get_program_traits(kind).freezes_columns) check_numeric_types(job);

@@ -54,11 +54,13 @@ std::string render_value_difference_text(const Json& result, const Settings& old
       describe_randomization(
           result, new_settings.treatment.strata || !old_settings.treatment.strata ? new_settings : old_settings));
   if (const auto omission = describe_omitted_checks(result)) text += *omission + "\n";
-  if (old_settings.payoffs != new_settings.payoffs &&
+  if (result.contains("roles")) text += describe_roles(result.at("roles")) + "\n";
+  if (!result.contains("/roles/outcome"_json_pointer) && old_settings.payoffs != new_settings.payoffs &&
       !(has_default_payoffs(old_settings) && has_default_payoffs(new_settings))) {
     text += "Both are valued at the new policy's payoffs.\n";
   }
-  TextTable table = {{"Decision", fmt::format("New - old ({})", describe_value_unit(new_settings)), "95% interval"}};
+  TextTable table = {
+      {"Decision", fmt::format("New - old ({})", describe_value_unit(new_settings, result)), "95% interval"}};
   const auto add_difference = [&](const std::string& title, const Json& changes) {
     if (!changes.contains("value_difference")) return;
     table.push_back(

@@ -24,6 +24,7 @@ std::string format_columns(const std::vector<std::string>& names) {
 std::string describe_randomization(const nlohmann::json& result, const Settings& settings) {
   std::string text = "The estimates assume that treatments were assigned at random";
   if (settings.treatment.strata) text += " within each value of " + format_name(*settings.treatment.strata);
+  if (result.contains("/roles/propensity_column"_json_pointer)) text += " with the logged propensities";
   text += ", which no check can prove.";
   std::vector<std::string> names = result.at("checked_columns");
   // A reader expects the features to be checked, so the other columns are named first.

@@ -198,19 +198,6 @@ def test_verify_finds_two_rows_that_exchange_a_cell(policy_path, tmp_path, colum
     assert "the data fingerprint is" in process.stderr
 
 
-@pytest.mark.parametrize("command", ["evaluate", "report", "diff", "init"])
-def test_commands_without_support_refuse_the_policy(policy_path, tmp_path, command):
-    data_options = ["--input", policy_path.parent / "data"]
-    arguments = {
-        "evaluate": [policy_path, *data_options],
-        "report": [policy_path, *data_options, "--output", tmp_path / "report.html"],
-        "diff": [policy_path, policy_path, *data_options],
-        "init": ["--from", policy_path, policy_path.parent / "data"],
-    }
-    process = run_command(command, *arguments[command], exit_code=2)
-    assert "which this command does not support" in process.stderr and process.stdout == ""
-
-
 def test_python_trains_on_a_data_frame(policy_path):
     policy = run_local_job(create_logged_job(), TABLE.to_pandas(), program=PROGRAM).policy
     assert policy.content == policy_path.read_bytes()

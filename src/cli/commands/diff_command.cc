@@ -14,6 +14,7 @@ struct DiffOptions : RoutingOptions {
   bool has_value = false;
   bool requires_improvement = false;
   BalanceCheckOption balance_check;
+  RoleOptions roles;
   bool prints_json = false;
 };
 
@@ -25,6 +26,7 @@ bool may_have_training_rows(const nlohmann::json& result) {
 nlohmann::json compare_values(const DiffOptions& options, JobRequest request, const Policy& old_policy,
                               const Policy& new_policy) {
   request.parameters["value"] = true;
+  request.parameters.update(options.roles.build_parameters());
   options.balance_check.update_request(old_policy, request);
   options.balance_check.update_request(new_policy, request);
   ClusterClient client(options.cluster);
@@ -59,6 +61,8 @@ void require_improvement(const nlohmann::json& result) {
 void compare_policies(const DiffOptions& options) {
   const bool has_value = options.has_value || options.requires_improvement;
   if (options.balance_check.omits_check && !has_value) throw_refused("--no-balance-check needs --value");
+  if (!options.roles.build_parameters().empty() && !has_value)
+    throw_refused("--outcome, --cost, --propensity and --weight need --value");
   const Policy old_policy = load_policy_file(options.old_policy_path);
   const Policy new_policy = load_policy_file(options.new_policy_path);
   const JobRequest request = options.create_request("diff", options.input.build_input(),
@@ -88,6 +92,7 @@ void add_diff_command(CommandLine parent) {
   command.add_flag("--require-improvement", options->requires_improvement,
                    "Implies --value. Exit with code 4 unless the 95% interval of that difference is above 0");
   options->balance_check.add_option(command);
+  options->roles.add_options(command);
   command.add_flag("--json", options->prints_json, "Print JSON, which also counts the unchanged decisions");
   command.set_action(compare_policies, options);
 }

@@ -63,6 +63,7 @@ void EvaluationOptions::add_options(CommandLine command) {
   command.add_repeated_option("--group", group_columns,
                               "Compare the decision rates of this column's values. Repeatable");
   balance_check.add_option(command);
+  roles.add_options(command);
 }
 
 PolicyJob EvaluationOptions::load_job() const {
@@ -74,6 +75,7 @@ PolicyJob EvaluationOptions::load_job() const {
   }
   if (!group_columns.empty()) job.request.parameters["groups"] = group_columns;
   balance_check.update_request(job.policy, job.request);
+  job.request.parameters.update(roles.build_parameters());
   return job;
 }
 

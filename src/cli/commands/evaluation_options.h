@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/client/policy_job.h"
+#include "cli/options/role_options.h"
 
 namespace exactsplit {
 
@@ -31,6 +32,7 @@ struct EvaluationOptions {
   PolicyJobOptions policy_job;
   std::vector<std::string> group_columns;
   BalanceCheckOption balance_check;
+  RoleOptions roles;
 
   void add_options(CommandLine command);
   // Throws kRefused.

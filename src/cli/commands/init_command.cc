@@ -12,6 +12,7 @@
 #include "cli/init/category_check.h"
 #include "cli/init/feature_selection.h"
 #include "cli/init/policy_draft.h"
+#include "cli/options/role_options.h"
 #include "common/canonical_json.h"
 #include "model/job.h"
 #include "model/text.h"
@@ -32,10 +33,15 @@ struct InitOptions {
   std::string positive_label;
   std::string treatment_column;
   std::string control;
+  RoleOptions roles;
   FeatureOptions features;
   bool has_distinct_spellings = false;
   PolicyDraftOptions policy;
   fs::path output_path;
+
+  [[nodiscard]] const std::string& get_target_column() const {
+    return label_column.empty() ? roles.outcome_column : label_column;
+  }
 };
 
 // Prints the `values` of a "describe" job, and returns the distinct normalized ones.
@@ -86,6 +92,21 @@ Draft draft_label(const InitOptions& options, const nlohmann::json& description)
   return {{"column", options.label_column}, {"negative", values[1]}, {"positive", values[0]}};
 }
 
+void check_column_exists(const nlohmann::json& description, const std::string& name) {
+  const auto has_name = [&](const nlohmann::json& column) { return column.at("name") == name; };
+  if (std::ranges::none_of(description.at("columns"), has_name))
+    throw_refused("the input has no column {}; names are case-sensitive", quote_text(name));
+}
+
+// Follows draft_treatment.
+void draft_roles(const RoleOptions& options, const nlohmann::json& description, Draft& draft) {
+  const nlohmann::json roles = options.build_parameters();
+  for (const auto& [key, value] : roles.items()) {
+    if (value.is_string()) check_column_exists(description, value);
+    (key == "costs" || key == "propensity_column" ? draft["treatment"] : draft)[key] = value;
+  }
+}
+
 Draft draft_treatment(const InitOptions& options, const nlohmann::json& description) {
   std::vector<std::string> values = list_class_values(
       description.at("treatments"), fmt::format("treatment column {:?}", options.treatment_column), kMaxTreatmentCount);
@@ -94,12 +115,7 @@ Draft draft_treatment(const InitOptions& options, const nlohmann::json& descript
   if (const std::vector<std::string>& names = options.features.after_columns; !names.empty())
     treatment["after_columns"] = std::set(names.begin(), names.end());
   if (options.features.strata_column.empty()) return treatment;
-  const auto is_strata_column = [&](const nlohmann::json& column) {
-    return column.at("name") == options.features.strata_column;
-  };
-  if (std::ranges::none_of(description.at("columns"), is_strata_column)) {
-    throw_refused("the input has no column {}; names are case-sensitive", quote_text(options.features.strata_column));
-  }
+  check_column_exists(description, options.features.strata_column);
   treatment["strata"] = options.features.strata_column;
   return treatment;
 }
@@ -144,18 +160,26 @@ void draft_features(ClusterClient& client, const InitOptions& options, nlohmann:
   for (const FilterCondition& condition : settings.filter) {
     if (condition.comparison == Comparison::kEqual) features.excluded_columns.push_back(condition.column);
   }
-  std::set<std::string> reserved_columns = {options.label_column};
-  if (!options.treatment_column.empty()) reserved_columns.insert(options.treatment_column);
+  std::set<std::string> reserved_columns = {options.get_target_column(), options.treatment_column,
+                                            options.roles.weight_column, options.roles.propensity_column};
+  reserved_columns.erase("");
   FeatureSelection selection(description, reserved_columns, features);
   if (!selection.get_candidates().empty()) {
-    job["label"] = draft.at("label");
+    job.erase("label");
+    if (draft.contains("outcome")) job["format"] = draft.at("format");
+    const char* target_key = draft.contains("outcome") ? "outcome" : "label";
+    job[target_key] = draft.at(target_key);
     if (draft.contains("treatment")) {
       job["treatment"] = draft.at("treatment");
       job["treatment"].erase("strata");
+      job["treatment"].erase("propensity_column");
     }
     job["features"] = selection.get_candidates();
     selection.add_features(compute_json_result(client, {.kind = "profile", .job = job}), draft);
   }
+  // A job with sums checks only its features and scores.
+  if (draft.contains("treatment") && !options.roles.build_parameters().empty())
+    draft["treatment"].erase("check_columns");
   fmt::print(stderr, "{}", selection.describe_skipped_columns());
   if (!draft.contains("features")) throw_refused("cannot draft a job: the input has no usable feature column");
   if (!features.missing_values.empty()) draft["missing_values"]["*"] = features.missing_values;
@@ -179,7 +203,8 @@ Draft draft_from_policy(const InitOptions& options) {
         features.strata_column)
            .empty() ||
       !features.excluded_columns.empty() || !features.after_columns.empty() || !features.categorical_columns.empty() ||
-      !features.included_columns.empty() || !features.missing_values.empty()) {
+      !features.included_columns.empty() || !features.missing_values.empty() ||
+      !options.roles.build_parameters().empty()) {
     throw_refused(
         "--from keeps the columns of the policy's job, so it excludes the options that select columns or values");
   }
@@ -192,7 +217,14 @@ Draft draft_from_policy(const InitOptions& options) {
 }
 
 Draft draft_from_data(const InitOptions& options) {
-  if (options.label_column.empty()) throw_refused("--label is required, unless --from is given");
+  const nlohmann::json roles = options.roles.build_parameters();
+  const bool has_outcome = roles.contains("outcome");
+  if (options.get_target_column().empty()) throw_refused("--label is required, unless --outcome or --from is given");
+  if (has_outcome && !(options.label_column + options.positive_label).empty())
+    throw_refused("--outcome excludes --label and --positive");
+  if (!has_outcome && roles.contains("costs")) throw_refused("--cost requires --outcome");
+  if (options.treatment_column.empty() && (has_outcome || roles.contains("propensity_column")))
+    throw_refused("--outcome and --propensity require --treatment");
   if (!options.policy.regrown_nodes.empty()) throw_refused("--regrow requires --from");
   if (options.treatment_column.empty() && !options.control.empty()) throw_refused("--control requires --treatment");
   if (options.treatment_column == options.label_column)
@@ -203,15 +235,16 @@ Draft draft_from_data(const InitOptions& options) {
                                                   options.features.strata_column == options.treatment_column)) {
     throw_refused("--strata must name a column other than those of --label and --treatment");
   }
-  nlohmann::json job = {{"input", options.input.build_input()}, {"label", {{"column", options.label_column}}}};
+  nlohmann::json job = {{"input", options.input.build_input()}, {"label", {{"column", options.get_target_column()}}}};
   if (const nlohmann::json types = options.input.build_types(); !types.empty()) job["types"] = types;
   std::ignore = parse_job(job);
   check_output_path(options.output_path, list_input_paths(options.cluster, {}, job.at("input")));
   ClusterClient client(options.cluster);
   const nlohmann::json description = describe_input(client, options, job);
   Draft draft = {{"format", kLatestResultFormat}, {"input", draft_input(job.at("input"), options.output_path)}};
-  draft["label"] = draft_label(options, description);
+  if (!has_outcome) draft["label"] = draft_label(options, description);
   if (!options.treatment_column.empty()) draft["treatment"] = draft_treatment(options, description);
+  draft_roles(options.roles, description, draft);
   draft["tree"] = {{"max_depth", TreeSettings().max_depth},
                    {"min_leaf_rows", TreeSettings().min_leaf_rows},
                    {"runner_up_count", kDraftRunnerUpCount}};
@@ -220,6 +253,7 @@ Draft draft_from_data(const InitOptions& options) {
   if (job.contains("types")) draft_types(job.at("types"), draft);
   nlohmann::json resolved_job = draft;
   resolved_job["input"] = job.at("input");
+  if (!roles.empty()) std::ignore = parse_job(resolved_job);
   for (const auto& [column_name, tokens] : check_categories(client, resolved_job, !options.has_distinct_spellings)) {
     fmt::println(stderr, "column {:?}: {} will be missing; if these are categories, pass --distinct-spellings",
                  column_name, tokens);
@@ -248,10 +282,11 @@ void add_init_command(CommandLine parent) {
                                            "init loans/data --label accepted --treatment offer --output job.json\n"
                                            "  exactsplit init --from policy.json --regrow 5 --output steered.json");
   options->input.add_options(command);
-  command.add_option("--label", options->label_column, "Column with the binary outcome. Required without --from");
+  command.add_option("--label", options->label_column, "Column with the binary outcome. Or give --outcome or --from");
   command.add_option("--positive", options->positive_label, "The positive label. Default: 1 or true, else a prompt");
   command.add_option("--treatment", options->treatment_column, "Column with the treatment, if there is one");
   command.add_option("--control", options->control, "The control's value in that column. Default: a prompt");
+  options->roles.add_options(command);
   command.add_option("--strata", options->features.strata_column,
                      "Column within whose values the treatments were randomized");
   command.add_repeated_option("--exclude", options->features.excluded_columns, "Column that is no feature. Repeatable");

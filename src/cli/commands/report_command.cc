@@ -13,7 +13,7 @@ struct ReportOptions : EvaluationOptions {
 
 void write_report(const ReportOptions& options) {
   PolicyJob job = options.load_job();
-  job.request.parameters["curves"] = true;
+  if (!job.policy.settings.sums && options.roles.build_parameters().empty()) job.request.parameters["curves"] = true;
   const PolicyJobOptions& inputs = options.policy_job;
   check_output_path(options.output_path, list_input_paths(inputs.cluster, {inputs.policy_path, inputs.input.job_path},
                                                           job.request.job.at("input")));

@@ -120,7 +120,7 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
         !contains_name(options_.categorical_columns, column.name)) {
       throw_refused(
           "cannot draft a job: column {} resembles a sampling weight, but a job counts every row once, so its rates "
-          "would be those of the sample; use the rows from before the sampling, or pass --exclude to accept that, "
+          "would be those of the sample; pass --weight if it is one, --exclude to accept that, "
           "--after if the column records an outcome, or --include if it is a feature",
           quote_text(column.name));
     }

@@ -10,7 +10,6 @@
 #include "model/job.h"
 #include "model/settings_json.h"
 #include "model/split_rules.h"
-#include "model/sum_settings.h"
 #include "render/rule_text.h"
 #include "scoring/policy/policy_check.h"
 
@@ -50,7 +49,6 @@ Json draft_job_from_policy(const PolicyDraftOptions& options, const InputOptions
   const Bytes source = read_user_file(options.source_path);
   const auto bundle = has_bundle_signature(source) ? std::optional(decode_bundle(source)) : std::nullopt;
   const Policy policy = parse_policy(bundle ? bundle->policy : source);
-  refuse_sums(policy.settings, "draft a job");
   check_policy_counts(policy);
   if (!policy.settings.tree) throw_refused("cannot draft a job from {}: it has no tree", options.source_path.string());
   Json fixed_nodes = list_fixed_nodes(policy, options.regrown_nodes);

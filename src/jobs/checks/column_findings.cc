@@ -108,15 +108,23 @@ class FindingsText {
   std::span<const ColumnFindings> findings_;
 };
 
+// `message` is empty, or ends with a newline.
+void refuse_findings(std::string message) {
+  if (message.empty()) return;
+  message.pop_back();
+  throw_invalid_input("{}", message);
+}
+
 }  // namespace
 
 void check_column_findings(const ColumnCheck& check, size_t required_count, std::span<const ColumnFindings> findings,
                            bool has_independent_rows) {
   const FindingsText text(check, required_count, findings);
-  std::string message = (has_independent_rows ? "" : text.describe_dependent_rows()) + text.describe_confounding();
-  if (message.empty()) return;
-  message.pop_back();
-  throw_invalid_input("{}", message);
+  refuse_findings((has_independent_rows ? "" : text.describe_dependent_rows()) + text.describe_confounding());
+}
+
+void check_dependent_rows(const ColumnCheck& check, size_t required_count, std::span<const ColumnFindings> findings) {
+  refuse_findings(FindingsText(check, required_count, findings).describe_dependent_rows());
 }
 
 }  // namespace exactsplit

@@ -42,4 +42,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnFindings, excess, stratum_index, has_ti
 void check_column_findings(const ColumnCheck& check, size_t required_count, std::span<const ColumnFindings> findings,
                            bool has_independent_rows);
 
+// The same for dependent rows alone.
+void check_dependent_rows(const ColumnCheck& check, size_t required_count, std::span<const ColumnFindings> findings);
+
 }  // namespace exactsplit

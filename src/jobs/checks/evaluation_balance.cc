@@ -1,5 +1,7 @@
 #include "jobs/checks/evaluation_balance.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -7,6 +9,7 @@
 #include "input/dataset.h"
 #include "jobs/checks/byte_check_step.h"
 #include "jobs/checks/disjoint_filters.h"
+#include "jobs/checks/weight_check_step.h"
 #include "jobs/policy/row_chunks.h"
 #include "model/job.h"
 #include "model/reader_rules.h"
@@ -95,11 +98,16 @@ void EvaluationBalance::apply_schema_decision(const ResultEntries& decision, std
       !context_.job->settings.filter.empty() &&
       reader_rules::kUncountedAbsentColumns.applies_to(context_.dataset->get_reader_version());
   std::set<std::string> visited_names;
+  // A treatment that works always depends on the label. The names in a CSV header are trimmed.
+  std::set<std::string, std::less<>> role_names = {std::string(trim_text(treatment.column.value()))};
+  const auto add_roles = [&](const Settings& settings) {
+    role_names.emplace(trim_text(settings.label.column));
+    for (const std::string& name : settings.list_summed_columns()) role_names.emplace(trim_text(name));
+  };
+  add_roles(context_.job->settings);
+  for (const Policy* policy : policies) add_roles(policy->settings);
   const auto add_column = [&](const std::string& name) {
-    // A treatment that works always depends on the label. The names in a CSV header are trimmed.
-    if (!visited_names.insert(name).second || trim_text(name) == trim_text(policy_.settings.label.column) ||
-        trim_text(name) == trim_text(treatment.column.value()))
-      return;
+    if (!visited_names.insert(name).second || role_names.contains(trim_text(name))) return;
     const auto column = schema.find(name);
     if (options_.excluded_columns.contains(name) && !required_names.contains(name)) {
       excluded_columns_.insert(name);
@@ -142,11 +150,13 @@ void EvaluationBalance::apply_training_count_decision(const ResultEntries& decis
 }
 
 std::unique_ptr<Step> EvaluationBalance::create_scan_step(ProgressRange progress) const {
+  if (context_.job->settings.sums && options_.has_independent_rows) return nullptr;
   return create_column_scan_step(context_, scan_, progress);
 }
 
 void EvaluationBalance::apply_scan_decision(const ResultEntries& decision) {
   findings_ = read_column_scan_decision(decision);
+  if (context_.job->settings.sums) return check_dependent_rows(scan_.check, scan_.required_count, findings_);
   if (std::ranges::none_of(findings_, &ColumnFindings::checked_byte_count)) check_findings();
   ColumnCheck named_check = scan_.check;
   named_check.column_names.resize(scan_.named_count);
@@ -154,6 +164,7 @@ void EvaluationBalance::apply_scan_decision(const ResultEntries& decision) {
 }
 
 std::unique_ptr<Step> EvaluationBalance::create_byte_step(ProgressRange progress) const {
+  if (context_.job->settings.sums) return nullptr;
   return create_byte_check_step(context_, scan_, findings_, progress);
 }
 
@@ -187,6 +198,21 @@ void EvaluationBalance::apply_joint_decision(const ResultEntries& decision) {
       "(z={:.1f}); {} ({} skips this check)",
       scan_.named_count, finding, imbalance->z_score,
       format_randomization_advice(policy_.settings.treatment.strata.has_value()), kEvaluationOption);
+}
+
+std::unique_ptr<Step> EvaluationBalance::create_weight_step(ProgressRange progress) const {
+  return context_.job->settings.sums ? create_weight_check_step(context_, scan_.check, progress) : nullptr;
+}
+
+void EvaluationBalance::apply_weight_decision(const ResultEntries& decision) const {
+  std::vector<std::string> names;
+  for (const auto& [index, entry] : decision) names.push_back(quote_text(scan_.check.column_names.at(index)));
+  if (names.empty()) return;
+  throw_unbalanced_weights(context_.job->settings, fmt::format("column {}", fmt::join(names, ", ")),
+                           decision.rbegin()->first < scan_.required_count
+                               ? ""
+                               : "; if a column was recorded after the treatment, pass --exclude COLUMN, or list it in "
+                                 "treatment.after_columns when training");
 }
 
 nlohmann::json EvaluationBalance::describe_columns() const {

@@ -53,6 +53,10 @@ class EvaluationBalance {
   [[nodiscard]] std::unique_ptr<Step> create_joint_step(ProgressRange progress) const;
   void apply_joint_decision(const ResultEntries& decision);
 
+  // With sums, this step replaces all tests for confounding of the three above. Applying its decision throws kRefused.
+  [[nodiscard]] std::unique_ptr<Step> create_weight_step(ProgressRange progress) const;
+  void apply_weight_decision(const ResultEntries& decision) const;
+
   // Returns the members "checked_columns", "excluded_columns" and "unchecked_columns" of a result.
   [[nodiscard]] nlohmann::json describe_columns() const;
 

@@ -3,12 +3,13 @@
 #include <set>
 
 #include "common/hash.h"
+#include "jobs/diff/moment_difference.h"
 #include "jobs/diff/policy_alignment.h"
 #include "jobs/diff/value_difference.h"
 #include "jobs/evaluate/labeled_program.h"
+#include "jobs/evaluate/moment_evaluation.h"
 #include "jobs/evaluate/policy_counter.h"
 #include "jobs/policy/row_chunks.h"
-#include "model/sum_settings.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -19,7 +20,8 @@ using Json = nlohmann::json;
 constexpr uint64_t kMaxCounterCount = uint64_t{1} << 22;
 
 // The counters begin with these two. A matrix of old by new decision follows for the tree, and for each cutoff.
-// With "value", those of ValueDifference follow for the same decisions, and then those of each PolicyCounter.
+// With "value", those of ValueDifference or MomentDifference follow for the same decisions, and then those of each
+// PolicyCounter.
 constexpr size_t kRowCountIndex = 0;
 constexpr size_t kChangedRowCountIndex = 1;
 constexpr size_t kFirstMatrixIndex = 2;
@@ -32,6 +34,7 @@ struct DiffParameters {
   SpellingVariants spelling_variants;
   bool has_value = false;  // If so, the policies are aligned.
   bool checks_balance = true;
+  Settings row_settings;  // Only with has_value: those of the base policy, with the roles of the rows.
   Json digests;
   std::set<std::string> cutoff_names;  // Of both policies.
   // A decision is an index in this array: false and true for a cutoff, and then the treatments of both policies.
@@ -43,6 +46,10 @@ struct DiffParameters {
   // Returns the policy whose strata group the rows: the new one, unless only the old one has strata.
   [[nodiscard]] const Policy& get_base_policy() const {
     return old_policy.settings.treatment.strata && !new_policy.settings.treatment.strata ? old_policy : new_policy;
+  }
+  [[nodiscard]] size_t count_difference_counters() const {
+    return row_settings.sums ? MomentDifference(get_base_policy(), row_settings).get_counter_count()
+                             : ValueDifference(get_base_policy()).get_counter_count();
   }
   // Returns whether a policy has the cutoff with an objective other than `uplift`, so that it assigns no treatments.
   [[nodiscard]] bool has_other_objective(const std::string& name) const {
@@ -59,17 +66,16 @@ struct DiffParameters {
 
 DiffParameters parse_parameters(const Json& document) {
   const JsonField field(document, "parameters");
-  field.check_keys(
-      {"old_policy", "policy", "distinct_spellings", "value", "check_balance", "independent_rows", "excluded_columns"});
+  field.check_keys({"old_policy", "policy", "distinct_spellings", "value", "check_balance", "independent_rows",
+                    "excluded_columns", "outcome", "costs", "weight_column", "propensity_column"});
   DiffParameters parameters{parse_policy(field.get_member("old_policy").get_json().dump()),
                             parse_policy(field.get_member("policy").get_json().dump()), parse_spelling_variants(field)};
-  for (const Policy* policy : {&parameters.old_policy, &parameters.new_policy})
-    refuse_sums(policy->settings, "compare the policies");
   if (const auto member = field.find_member("value")) parameters.has_value = member->get_boolean();
   parameters.checks_balance = parse_balance_options(field).checks_balance;
   parameters.digests = {{"old_policy", compute_sha256(encode_policy(parameters.old_policy))},
                         {"policy", compute_sha256(encode_policy(parameters.new_policy))}};
-  if (parameters.has_value) align_policies(parameters.old_policy, parameters.new_policy);
+  if (parameters.has_value)
+    parameters.row_settings = align_policies(parameters.old_policy, parameters.new_policy, field);
   for (const Policy* policy : {&parameters.old_policy, &parameters.new_policy}) {
     for (const CutoffSettings& cutoff : policy->settings.cutoffs) parameters.cutoff_names.insert(cutoff.name);
     for (const std::string& name : policy->settings.treatment.values) {
@@ -79,7 +85,7 @@ DiffParameters parse_parameters(const Json& document) {
   const size_t matrix_count = 1 + parameters.cutoff_names.size();
   uint64_t counter_count = parameters.get_matrix_offset(matrix_count);
   if (parameters.has_value) {
-    counter_count += matrix_count * ValueDifference(parameters.get_base_policy()).get_counter_count() +
+    counter_count += matrix_count * parameters.count_difference_counters() +
                      PolicyCounter::compute_max_counter_count(parameters.old_policy, 1) +
                      PolicyCounter::compute_max_counter_count(parameters.new_policy, 1);
   }
@@ -152,10 +158,13 @@ class DiffProgram final : public LabeledProgram {
         parameters_(parse_parameters(context.parameters)),
         old_decider_(parameters_.old_policy, parameters_, context),
         new_decider_(parameters_.new_policy, parameters_, context),
-        difference_(parameters_.get_base_policy()) {
+        difference_(parameters_.get_base_policy()),
+        difference_counter_count_(parameters_.count_difference_counters()) {
+    if (parameters_.row_settings.sums)
+      moment_difference_.emplace(parameters_.get_base_policy(), parameters_.row_settings);
     if (parameters_.has_value) {
       context_.dataset = &(is_base_policy_old() ? old_decider_ : new_decider_).get_dataset();
-      add_validation_stage(parameters_.get_base_policy());
+      add_validation_stage(parameters_.get_base_policy(), parameters_.row_settings);
       if (parameters_.checks_balance)
         add_balance_stages(parameters_.spelling_variants, {&parameters_.old_policy, &parameters_.new_policy});
     }
@@ -202,7 +211,7 @@ class DiffProgram final : public LabeledProgram {
 
   [[nodiscard]] size_t get_difference_offset(size_t matrix_index) const {
     return parameters_.get_matrix_offset(1 + parameters_.cutoff_names.size()) +
-           matrix_index * difference_.get_counter_count();
+           matrix_index * difference_counter_count_;
   }
   [[nodiscard]] size_t get_old_policy_offset() const {
     return get_difference_offset(1 + parameters_.cutoff_names.size());
@@ -222,6 +231,7 @@ class DiffProgram final : public LabeledProgram {
                                   count_chunk(rows, classes, counters);
                                 });
     }
+    std::ranges::move(parameters_.row_settings.list_summed_columns(), std::back_inserter(column_names));
     const auto classes = get_row_classes(context_, shard);
     const size_t counter_count = get_new_policy_offset() + new_decider_.get_counter().get_counter_count();
     return sum_chunk_counters(context_, shard, column_names, counter_count, [&](RowRange rows, Counters& counters) {
@@ -235,6 +245,8 @@ class DiffProgram final : public LabeledProgram {
     const std::vector<uint32_t> new_leaves = new_decider_.route_rows(rows, classes);
     const std::vector<uint32_t>& base_leaves = is_base_policy_old() ? old_leaves : new_leaves;
     std::vector<uint8_t> is_changed(rows.size());
+    std::optional<ChunkMoments> chunk;
+    if (moment_difference_) chunk.emplace(context_, rows, classes);
     const auto count_changes = [&](size_t matrix_index, bool has_value, std::span<const uint8_t> old_decisions,
                                    std::span<const uint8_t> new_decisions) {
       const auto matrix = counters.subspan(parameters_.get_matrix_offset(matrix_index));
@@ -247,6 +259,18 @@ class DiffProgram final : public LabeledProgram {
       // A row that an uplift cutoff does not select gets the control.
       const auto get_treatment = [](uint8_t decision) { return std::max(decision - kFirstTreatmentDecision, 0); };
       const auto groups = counters.subspan(get_difference_offset(matrix_index));
+      if (chunk) {
+        std::vector moments(moment_difference_->get_group_count(),
+                            GroupMoments(parameters_.row_settings.get_treatment_count()));
+        for (const uint32_t offset : offsets) {
+          chunk->add_row(
+              offset,
+              moments[moment_difference_->get_group_index(base_leaves[offset], get_treatment(old_decisions[offset]),
+                                                          get_treatment(new_decisions[offset]))]);
+        }
+        std::ranges::copy(encode_moments(moments), groups.begin());
+        return;
+      }
       for (const uint32_t offset : offsets) {
         difference_.count_row(base_leaves[offset], get_treatment(old_decisions[offset]),
                               get_treatment(new_decisions[offset]), classes[offset], groups);
@@ -272,8 +296,11 @@ class DiffProgram final : public LabeledProgram {
                                          size_t counter_offset) const {
     const DecisionCounts counts =
         decider.get_counter().get_decision_counts(std::span(counters_).subspan(counter_offset));
-    // If only the other policy has strata, the leaves of this one mix rows with different treatment shares.
-    if (parameters_.checks_balance && policy.settings.treatment.strata == context_.job->settings.treatment.strata) {
+    if (moment_difference_) {
+      check_leaf_support(policy, parameters_.row_settings, counts);
+    } else if (parameters_.checks_balance &&
+               policy.settings.treatment.strata == context_.job->settings.treatment.strata) {
+      // If only the other policy has strata, the leaves of this one mix rows with different treatment shares.
       check_decision_balance(policy, counts);
     }
     return classify_training_overlap(policy, decider.get_counter().get_router(), counts);
@@ -281,10 +308,10 @@ class DiffProgram final : public LabeledProgram {
 
   [[nodiscard]] Json describe_changes(size_t matrix_index, bool has_value) const {
     Json changes = {{"transitions", list_transitions(matrix_index)}};
-    if (has_value) {
-      changes.update(difference_.describe_difference(std::span(counters_).subspan(get_difference_offset(matrix_index)),
-                                                     counters_[kRowCountIndex]));
-    }
+    if (!has_value) return changes;
+    const CountSpan groups = std::span(counters_).subspan(get_difference_offset(matrix_index));
+    changes.update(moment_difference_ ? moment_difference_->describe_difference(groups)
+                                      : difference_.describe_difference(groups, counters_[kRowCountIndex]));
     return changes;
   }
 
@@ -305,6 +332,8 @@ class DiffProgram final : public LabeledProgram {
   PolicyDecider old_decider_;
   PolicyDecider new_decider_;
   ValueDifference difference_;
+  size_t difference_counter_count_;
+  std::optional<MomentDifference> moment_difference_;  // Replaces difference_ in a job with sums.
   Counters counters_;
   Json checks_;
 };

@@ -4,6 +4,8 @@
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "jobs/evaluate/row_roles.h"
+#include "scoring/stratum.h"
 
 namespace exactsplit {
 namespace {
@@ -70,13 +72,18 @@ void adopt_treatments(const Settings& merged, Policy& policy) {
     }
     counts = std::move(expanded);
   };
+  const auto expand_sums = [&](SumSpan sums) {
+    return Stratum{.treatments = merged_indices}.expand_sums(sums, merged.get_treatment_count());
+  };
   for (PolicyNode& node : policy.nodes) {
     node.treatment = merged_indices[node.treatment];
     expand_counts(node.counts);
+    node.sums = expand_sums(node.sums);
   }
   for (PolicyCutoff& rule : policy.cutoffs) {
     if (rule.treatment) rule.treatment = merged_indices[*rule.treatment];
     expand_counts(rule.counts);
+    rule.sums = expand_sums(rule.sums);
   }
   for (CutoffSettings& cutoff : policy.settings.cutoffs) {
     if (cutoff.treatment) cutoff.treatment = merged_indices[*cutoff.treatment];
@@ -87,10 +94,19 @@ void adopt_treatments(const Settings& merged, Policy& policy) {
 
 }  // namespace
 
-void align_policies(Policy& old_policy, Policy& new_policy) {
-  check_comparable_settings(old_policy.settings, new_policy.settings);
-  const Settings merged = merge_treatments(old_policy.settings, new_policy.settings);
+Settings align_policies(Policy& old_policy, Policy& new_policy, const JsonField& parameters) {
+  const std::vector<const Settings*> defaults = {&new_policy.settings, &old_policy.settings};
+  const Settings old_settings = assign_row_roles(old_policy.settings, parameters, defaults);
+  const Settings new_settings = assign_row_roles(new_policy.settings, parameters, defaults);
+  check_comparable_settings(old_settings, new_settings);
+  const Settings merged = merge_treatments(old_settings, new_settings);
+  check_cost_treatments(merged, parameters);
   for (Policy* policy : {&old_policy, &new_policy}) adopt_treatments(merged, *policy);
+  const bool has_old_strata = old_settings.treatment.strata && !new_settings.treatment.strata;
+  Settings settings = (has_old_strata ? old_policy : new_policy).settings;
+  settings.label = new_settings.label;
+  settings.sums = new_settings.sums;
+  return settings;
 }
 
 }  // namespace exactsplit

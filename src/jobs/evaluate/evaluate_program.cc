@@ -2,16 +2,18 @@
 
 #include <set>
 
+#include "common/canonical_json.h"
 #include "common/hash.h"
 #include "jobs/evaluate/evaluation.h"
 #include "jobs/evaluate/group_counter.h"
 #include "jobs/evaluate/labeled_program.h"
+#include "jobs/evaluate/moment_evaluation.h"
+#include "jobs/evaluate/row_roles.h"
 #include "jobs/evaluate/text_sample_step.h"
 #include "jobs/freeze/freezer.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/settings_fields.h"
-#include "model/sum_settings.h"
 
 namespace exactsplit {
 namespace {
@@ -24,6 +26,7 @@ constexpr double kCountingProgress = 0.95;
 
 struct EvaluateParameters {
   Policy policy;
+  Settings settings;  // The policy's, with the roles of the evaluated rows.
   bool has_curves = false;
   bool checks_balance = true;
   SpellingVariants spelling_variants;
@@ -32,14 +35,34 @@ struct EvaluateParameters {
 
 EvaluateParameters parse_parameters(const nlohmann::json& parameters) {
   const JsonField field(parameters, "parameters");
-  field.check_keys(
-      {"policy", "curves", "check_balance", "independent_rows", "excluded_columns", "distinct_spellings", "groups"});
+  field.check_keys({"policy", "curves", "check_balance", "independent_rows", "excluded_columns", "distinct_spellings",
+                    "groups", "outcome", "costs", "weight_column", "propensity_column"});
   const std::optional<JsonField> groups = field.find_member("groups");
   const std::optional<JsonField> curves = field.find_member("curves");
   Policy policy = parse_policy(field.get_member("policy").get_json().dump());
-  refuse_sums(policy.settings, "evaluate");
-  return {std::move(policy), curves && curves->get_boolean(), parse_balance_options(field).checks_balance,
-          parse_spelling_variants(field), groups ? parse_distinct_strings(*groups, 0) : std::vector<std::string>()};
+  Settings settings = assign_row_roles(policy.settings, field);
+  check_cost_treatments(settings, field);
+  return {std::move(policy),
+          std::move(settings),
+          curves && curves->get_boolean(),
+          parse_balance_options(field).checks_balance,
+          parse_spelling_variants(field),
+          groups ? parse_distinct_strings(*groups, 0) : std::vector<std::string>()};
+}
+
+// Refuses the figures that sums do not define.
+void check_summed_evaluation(const EvaluateParameters& parameters) {
+  const Settings& settings = parameters.settings;
+  if (parameters.has_curves)
+    throw_refused("cannot evaluate the policy: curves exclude an outcome, weights and propensities");
+  if (settings.sums->weight_column && !parameters.group_columns.empty())
+    throw_refused("cannot evaluate the policy: --group counts every row once, so it excludes a weight column");
+  for (const CutoffSettings& cutoff : settings.cutoffs) {
+    if (!settings.has_outcome() || (cutoff.min_positive_rate == 0 && cutoff.max_positive_rate == 1)) continue;
+    throw_refused(
+        "cannot evaluate the policy: cutoff {} bounds a positive rate, which an outcome lacks; omit --outcome",
+        quote_text(cutoff.name));
+  }
 }
 
 // All scopes share the edges of a score, and one leaf may cover few of them. So use as many as a task counts cheaply.
@@ -54,7 +77,7 @@ class EvaluateProgram final : public LabeledProgram {
  public:
   explicit EvaluateProgram(const JobContext& context)
       : LabeledProgram(context), parameters_(parse_parameters(context.parameters)) {
-    add_validation_stage(parameters_.policy);
+    add_validation_stage(parameters_.policy, parameters_.settings);
     add_stage([this] { return create_sampling_step(); },
               [this](const ResultEntries& decision) { text_samples_ = read_text_sample_decision(decision); });
     add_repeated_stage([this] { return create_curve_freezing_step(); },
@@ -63,8 +86,19 @@ class EvaluateProgram final : public LabeledProgram {
     add_stage([this] { return create_counting_step(); },
               [this](const ResultEntries& decision) {
                 counters_ = CounterStep::read_decision(decision);
+                const DecisionCounts counts = counter_->get_decision_counts(counters_);
+                if (parameters_.settings.sums) {
+                  check_leaf_support(parameters_.policy, parameters_.settings, counts);
+                } else if (needs_balance_check()) {
+                  check_decision_balance(parameters_.policy, counts);
+                }
+              });
+    add_stage([this] { return create_moment_step(); },
+              [this](const ResultEntries& decision) {
+                moments_ =
+                    decode_moments(CounterStep::read_decision(decision), parameters_.settings.get_treatment_count());
                 if (needs_balance_check())
-                  check_decision_balance(parameters_.policy, counter_->get_decision_counts(counters_));
+                  check_decision_weights(parameters_.policy, parameters_.settings, counter_->get_router(), moments_);
               });
     for (const std::string& name : parameters_.group_columns) {
       add_stage([this, &name] { return create_group_step(name); },
@@ -81,7 +115,10 @@ class EvaluateProgram final : public LabeledProgram {
     const nlohmann::json details = {{"row_count", totals_.row_count},
                                     {"filtered_row_count", totals_.filtered_row_count},
                                     {"policy", compute_sha256(encode_policy(policy))}};
-    nlohmann::json result = build_evaluation(policy, *counter_, counters_, parameters_.has_curves);
+    nlohmann::json result =
+        parameters_.settings.sums
+            ? build_moment_evaluation(policy, parameters_.settings, counter_->get_router(), counts, moments_)
+            : build_evaluation(policy, *counter_, counters_, parameters_.has_curves);
     result.update(details);
     result.update(describe_checks(parameters_.checks_balance));
     result.update({{"format", 1},
@@ -114,7 +151,7 @@ class EvaluateProgram final : public LabeledProgram {
   // Returns null after the last step, and then sets curve_edges_.
   std::unique_ptr<Step> create_curve_freezing_step() {
     if (!freezer_) {
-      adopt_policy_settings(parameters_.policy, list_curve_scores(), select_curve_bin_count(parameters_.policy));
+      adopt_policy_settings(parameters_.settings, list_curve_scores(), select_curve_bin_count(parameters_.policy));
       freezer_.emplace(context_, nullptr);
     }
     std::unique_ptr<Step> step = freezer_->create_step(kSamplingProgress.begin, kSamplingProgress.end);
@@ -131,6 +168,14 @@ class EvaluateProgram final : public LabeledProgram {
                                          [this](RowRange shard) { return counter_->count_shard(context_, shard); });
   }
 
+  std::unique_ptr<Step> create_moment_step() {
+    if (!parameters_.settings.sums) return nullptr;
+    return std::make_unique<CounterStep>(
+        "evaluate", ProgressRange{kCountingProgress, kCountingProgress}, [this](RowRange shard) {
+          return count_policy_moments(context_, parameters_.policy, counter_->get_router(), shard);
+        });
+  }
+
   std::unique_ptr<Step> create_group_step(const std::string& name) {
     group_counter_.emplace(parameters_.policy, counter_->get_router(), name, text_samples_.at(name));
     return std::make_unique<CounterStep>("groups", ProgressRange{kCountingProgress, 1}, [this](RowRange shard) {
@@ -144,6 +189,7 @@ class EvaluateProgram final : public LabeledProgram {
   Manifest curve_edges_;
   std::optional<PolicyCounter> counter_;
   Counters counters_;
+  std::vector<GroupMoments> moments_;
   std::optional<GroupCounter> group_counter_;
   nlohmann::json groups_ = nlohmann::json::array();
 };
@@ -154,7 +200,11 @@ void validate_evaluate_request(const nlohmann::json& parameters, const Job& /*jo
   const EvaluateParameters parsed = parse_parameters(parameters);
   const Policy& policy = parsed.policy;
   const bool has_curves = parsed.has_curves;
-  const uint64_t counter_count = PolicyCounter::compute_max_counter_count(policy, has_curves ? kPercentileCount : 1);
+  if (parsed.settings.sums) check_summed_evaluation(parsed);
+  const uint64_t counter_count =
+      parsed.settings.sums
+          ? count_moment_counters(policy.nodes.size() + policy.cutoffs.size(), policy.settings.get_treatment_count())
+          : PolicyCounter::compute_max_counter_count(policy, has_curves ? kPercentileCount : 1);
   const size_t curve_count = has_curves ? policy.cutoffs.size() : 0;
   if (counter_count > kMaxCounterCount || curve_count > kMaxCurveCount) {
     throw_refused(

@@ -111,11 +111,7 @@ Json describe_cutoff_values(const Policy& policy, const DecisionCounts& counts, 
 }
 
 Json describe_leaf(const Settings& settings, const PolicyNode& node, CountSpan counts) {
-  Json leaf = {{"id", node.id},
-               {"treatment", settings.treatment.values[node.treatment]},
-               {"row_count", count_rows(counts)},
-               {"positive_count", count_positives(counts)},
-               {"counts", convert_counts_to_pairs(counts)}};
+  Json leaf = describe_leaf_rows(settings, node, counts);
   const auto list_uplifts = [&](const Settings& payoff_settings) {
     Json uplifts;
     for (uint32_t treatment = 0; treatment < settings.get_treatment_count(); ++treatment) {
@@ -129,8 +125,18 @@ Json describe_leaf(const Settings& settings, const PolicyNode& node, CountSpan c
   Settings rate_settings;
   rate_settings.payoffs.assign(settings.get_treatment_count(), {0, 1});
   if (settings.payoffs != rate_settings.payoffs) leaf["rate_uplift"] = list_uplifts(rate_settings);
-  if (node.stratum) leaf["stratum"] = *node.stratum;
   return leaf;
+}
+
+Json describe_selected_rows(const CutoffSettings& cutoff, const Json& threshold, CountSpan counts,
+                            std::vector<std::string> violations) {
+  if (!threshold.is_null() && count_rows(counts) < cutoff.min_selected_rows) {
+    violations.insert(violations.begin(), "min_selected_rows");
+  }
+  return {{"threshold", threshold},
+          {"row_count", count_rows(counts)},
+          {"positive_count", count_positives(counts)},
+          {"violations", violations}};
 }
 
 // Describes the selections of one rule of policy.cutoffs.
@@ -147,15 +153,9 @@ struct RuleEvaluator {
     CutoffSettings without_evidence = cutoff;
     without_evidence.min_z_score = 0;  // A selection has a value even without evidence.
     const std::optional<ObjectiveValue> objective = compute_objective(settings, without_evidence, scope_counts, counts);
-    std::vector<std::string> violations = list_violations(cutoff, scope_counts, counts);
-    if (!threshold.is_null() && count_rows(counts) < cutoff.min_selected_rows) {
-      violations.insert(violations.begin(), "min_selected_rows");
-    }
-    return {{"threshold", threshold},
-            {"row_count", count_rows(counts)},
-            {"positive_count", count_positives(counts)},
-            {"value", objective ? Json(round_to_double(objective->value)) : Json()},
-            {"violations", violations}};
+    Json selection = describe_selected_rows(cutoff, threshold, counts, list_violations(cutoff, scope_counts, counts));
+    selection["value"] = objective ? Json(round_to_double(objective->value)) : Json();
+    return selection;
   }
 
   // Also applies the requirements that only choose a threshold. So a point without violations is one that the search
@@ -203,20 +203,36 @@ struct RuleEvaluator {
   }
 
   [[nodiscard]] Json describe_rule(CountSpan counts) const {
-    Json threshold;
-    if (rule.status == CutoffStatus::kSelected)
-      threshold = rule.threshold ? format_number(*rule.threshold) : "unbounded";
-    Json result = describe_selection(threshold, counts);
-    result.update({{"name", rule.name},
-                   {"node", rule.node},
-                   {"scope_row_count", count_rows(scope_counts)},
-                   {"counts", convert_counts_to_pairs(counts)}});
-    if (rule.stratum) result["stratum"] = *rule.stratum;
+    Json result = describe_rule_rows(cutoff, rule, scope_counts, counts, list_violations(cutoff, scope_counts, counts));
+    result["value"] = describe_selection(result.at("threshold"), counts).at("value");
     return result;
   }
 };
 
 }  // namespace
+
+Json describe_leaf_rows(const Settings& settings, const PolicyNode& node, CountSpan counts) {
+  Json leaf = {{"id", node.id},
+               {"treatment", settings.treatment.values[node.treatment]},
+               {"row_count", count_rows(counts)},
+               {"positive_count", count_positives(counts)},
+               {"counts", convert_counts_to_pairs(counts)}};
+  if (node.stratum) leaf["stratum"] = *node.stratum;
+  return leaf;
+}
+
+Json describe_rule_rows(const CutoffSettings& cutoff, const PolicyCutoff& rule, CountSpan scope_counts,
+                        CountSpan counts, std::vector<std::string> violations) {
+  Json threshold;
+  if (rule.status == CutoffStatus::kSelected) threshold = rule.threshold ? format_number(*rule.threshold) : "unbounded";
+  Json result = describe_selected_rows(cutoff, threshold, counts, std::move(violations));
+  result.update({{"name", rule.name},
+                 {"node", rule.node},
+                 {"scope_row_count", count_rows(scope_counts)},
+                 {"counts", convert_counts_to_pairs(counts)}});
+  if (rule.stratum) result["stratum"] = *rule.stratum;
+  return result;
+}
 
 Json build_evaluation(const Policy& policy, const PolicyCounter& counter, const Counters& counters, bool has_curves) {
   const DecisionCounts counts = counter.get_decision_counts(counters);

@@ -9,8 +9,6 @@
 namespace exactsplit {
 namespace {
 
-constexpr double kNormalQuantile = 1.959963984540054;  // Two-sided, for kConfidenceLevel.
-
 // Returns the distance from `rate` to the upper bound of its Wilson interval.
 double compute_upper_margin(double rate, double row_count) {
   const double ratio = kNormalQuantile * kNormalQuantile / row_count;

@@ -8,6 +8,7 @@
 namespace exactsplit {
 
 inline constexpr double kConfidenceLevel = 0.95;
+inline constexpr double kNormalQuantile = 1.959963984540054;  // Two-sided, for kConfidenceLevel.
 
 // A weighted sum of the mean payoffs of disjoint sets of rows, with its confidence interval. Each rate has a Wilson
 // interval, and the distances to their bounds add in quadrature. For a difference of two rates, that is Newcombe's

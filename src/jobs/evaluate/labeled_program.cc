@@ -4,23 +4,38 @@
 
 #include "jobs/checks/disjoint_filters.h"
 #include "jobs/evaluate/interval_estimate.h"
+#include "jobs/evaluate/row_roles.h"
 #include "jobs/inspect/schema_step.h"
 #include "model/job.h"
 
 namespace exactsplit {
+namespace {
 
-void LabeledProgram::adopt_policy_settings(const Policy& policy, const std::set<std::string>& numeric_columns,
+// Ignores the labels, which an outcome may have replaced.
+bool has_training_treatments(const Policy& policy, const DecisionCounts& counts) {
+  for (size_t index = 0; index < policy.nodes.size(); ++index) {
+    const PolicyNode& node = policy.nodes[index];
+    for (uint32_t treatment = 0; treatment < policy.settings.get_treatment_count() && !node.split; ++treatment) {
+      if (count_treatment_rows(node.counts, treatment) != count_treatment_rows(counts.leaves[index], treatment))
+        return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+void LabeledProgram::adopt_policy_settings(const Settings& settings, const std::set<std::string>& numeric_columns,
                                            uint32_t max_bins) {
-  Job job{.input = context_.job->input,
-          .settings = add_job_types(policy.settings, context_.job->settings),
-          .max_bins = max_bins};
+  Job job{
+      .input = context_.job->input, .settings = add_job_types(settings, context_.job->settings), .max_bins = max_bins};
   job.settings.filter = context_.job->settings.filter;
   for (const std::string& name : numeric_columns) job.columns.push_back({.name = name});
   context_.job = std::make_shared<const Job>(std::move(job));
 }
 
-void LabeledProgram::add_validation_stage(const Policy& policy) {
-  adopt_policy_settings(policy, {}, context_.job->max_bins);
+void LabeledProgram::add_validation_stage(const Policy& policy, const Settings& settings) {
+  adopt_policy_settings(settings, {}, context_.job->max_bins);
   EvaluationBalance* balance = &balance_.emplace(context_, policy);
   add_stage([this] { return create_validation_step(context_, kValidationProgress); },
             [this, balance](const ResultEntries& decision) {
@@ -46,6 +61,8 @@ void LabeledProgram::add_balance_stages(SpellingVariants spelling_variants,
             std::bind_front(&EvaluationBalance::apply_byte_decision, balance));
   add_stage([=] { return balance->create_joint_step({kByteCheckProgress, kBalanceProgress}); },
             std::bind_front(&EvaluationBalance::apply_joint_decision, balance));
+  add_stage([=] { return balance->create_weight_step({kScanProgress, kBalanceProgress}); },
+            std::bind_front(&EvaluationBalance::apply_weight_decision, balance));
 }
 
 const char* LabeledProgram::classify_training_overlap(const Policy& policy, const PolicyRouter& router,
@@ -54,13 +71,16 @@ const char* LabeledProgram::classify_training_overlap(const Policy& policy, cons
     throw_internal("cannot evaluate the policy: the leaves have the counts {}, expected {}", counts.total,
                    totals_.class_counts);
   }
-  if (counts == get_training_counts(policy, router)) return "identical_counts";
+  if (context_.job->settings.sums ? has_training_treatments(policy, counts)
+                                  : counts == get_training_counts(policy, router))
+    return "identical_counts";
   return are_filters_disjoint(policy.settings, context_.job->settings) ? "disjoint_filters" : "unknown";
 }
 
 nlohmann::json LabeledProgram::describe_checks(bool checks_balance) const {
   nlohmann::json members = balance_.value().describe_columns();
   members.update({{"confidence_level", kConfidenceLevel}, {"check_balance", checks_balance}});
+  if (context_.job->settings.sums) members["roles"] = describe_row_roles(context_.job->settings);
   return members;
 }
 

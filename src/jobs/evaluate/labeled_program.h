@@ -18,11 +18,12 @@ class LabeledProgram : public StagedProgram {
 
   explicit LabeledProgram(const JobContext& context) : context_(context) {}
 
-  // Replaces the job of context_ with one that has the policy's label and treatment, and these numeric columns.
-  void adopt_policy_settings(const Policy& policy, const std::set<std::string>& numeric_columns, uint32_t max_bins);
+  // Replaces the job of context_ with one that has the roles of `settings`, and these numeric columns.
+  void adopt_policy_settings(const Settings& settings, const std::set<std::string>& numeric_columns, uint32_t max_bins);
 
-  // Adopts the settings of `policy`, which must outlive the program. The stage refuses unknown labels and treatments.
-  void add_validation_stage(const Policy& policy);
+  // Adopts `settings`, which are those of `policy` with the roles of the rows. `policy` must outlive the program. The
+  // stage refuses unknown labels and treatments.
+  void add_validation_stage(const Policy& policy, const Settings& settings);
   // These stages refuse confounded columns and dependent rows. They follow the validation stage. `policies` are all
   // whose value is estimated, and must outlive the program.
   void add_balance_stages(SpellingVariants spelling_variants, const std::vector<const Policy*>& policies);
@@ -31,7 +32,8 @@ class LabeledProgram : public StagedProgram {
   // add up to totals_.
   [[nodiscard]] const char* classify_training_overlap(const Policy& policy, const PolicyRouter& router,
                                                       const DecisionCounts& counts) const;
-  // Returns the members "confidence_level" and "check_balance" of a result, and its lists of columns.
+  // Returns the members "confidence_level" and "check_balance" of a result, its lists of columns, and with sums its
+  // "roles".
   [[nodiscard]] nlohmann::json describe_checks(bool checks_balance) const;
 
   JobContext context_;

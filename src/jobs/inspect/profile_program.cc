@@ -66,13 +66,24 @@ class ProfileStep final : public Step {
  private:
   using SampledRows = const std::vector<SampledRow>;
 
+  // An outcome's label is that of the row's class. A filtered row has none.
+  [[nodiscard]] TextColumn read_labels(RowRange shard) const {
+    const LabelSettings& label = context_.job->settings.label;
+    if (!context_.job->settings.has_outcome())
+      return context_.dataset->read_texts(label.column, shard, ignore_filtered_rows(context_, shard, shard));
+    TextColumn labels{.texts = {label.values[kNegativeLabel], label.values[kPositiveLabel], ""}};
+    const auto classes = get_row_classes(context_, shard);
+    for (const uint8_t row_class : *classes)
+      labels.codes.push_back(row_class == kFilteredRowClass ? kLabelCount : row_class % kLabelCount);
+    return labels;
+  }
+
   [[nodiscard]] std::shared_ptr<SampledRows> get_sampled_rows(RowRange shard) const {
     const CacheKey key{
         fmt::format("label-sample/{}/{}-{}", compute_row_class_digest(context_), shard.begin, shard.end)};
     return context_.cache->find_or_create_object<SampledRows>(key, [&] {
       const LabelSettings& label = context_.job->settings.label;
-      const TextColumn labels =
-          context_.dataset->read_texts(label.column, shard, ignore_filtered_rows(context_, shard, shard));
+      const TextColumn labels = read_labels(shard);
       const auto rows = std::make_shared<SampledRows>(LabelSample::select_rows(labels, label, shard.begin));
       return SizedObject<SampledRows>{rows, std::span(*rows).size_bytes()};
     });

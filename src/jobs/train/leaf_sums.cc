@@ -15,6 +15,15 @@ constexpr size_t kLimbCount = 5;
 
 }  // namespace
 
+void append_sum_counters(SumSpan sums, Counters& counters) {
+  for (const TreatmentSums& treatment_sums : sums) {
+    for (const auto member : kSumMembers) {
+      for (size_t index = 0; index < kLimbCount; ++index)
+        counters.push_back(static_cast<uint64_t>(treatment_sums.*member >> (index * kLimbBits)) % (1U << kLimbBits));
+    }
+  }
+}
+
 void append_node_sums(const BinSource& source, RowRange shard, size_t node_count,
                       const std::function<uint32_t(size_t row)>& get_node, Counters& counters) {
   const size_t treatment_count = source.get_context().job->settings.get_treatment_count();
@@ -25,12 +34,7 @@ void append_node_sums(const BinSource& source, RowRange shard, size_t node_count
     const size_t node_index = node_count == 1 ? 0 : get_node(row);
     sums[node_index * treatment_count + get_class_treatment((*classes)[row])].add_row(weight, amount);
   });
-  for (const TreatmentSums& treatment_sums : sums) {
-    for (const auto member : kSumMembers) {
-      for (size_t index = 0; index < kLimbCount; ++index)
-        counters.push_back(static_cast<uint64_t>(treatment_sums.*member >> (index * kLimbBits)) % (1U << kLimbBits));
-    }
-  }
+  append_sum_counters(sums, counters);
 }
 
 std::vector<SumVector> read_node_sums(std::span<const uint64_t> counters, uint32_t treatment_count) {

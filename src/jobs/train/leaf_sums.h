@@ -14,6 +14,9 @@
 // The sums of a few nodes, as the counters of a CounterStep. All functions require a job with sums.
 namespace exactsplit {
 
+// Appends counters that may be summed over shards. It needs no job.
+void append_sum_counters(SumSpan sums, Counters& counters);
+
 // Appends the sums of the rows of `shard` for each of `node_count` nodes. get_node takes a row's index in counting
 // order. Thread-safe.
 void append_node_sums(const BinSource& source, RowRange shard, size_t node_count,

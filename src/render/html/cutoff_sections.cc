@@ -122,6 +122,8 @@ std::string describe_goal(const CutoffSettings& cutoff) {
 
 Markup render_cutoff_sections(const EvaluationView& evaluation) {
   const Policy& policy = evaluation.policy;
+  if (evaluation.has_sums() && !policy.cutoffs.empty())
+    return format_markup(R"(<h2 id="cutoffs">Cutoffs</h2>{})", render_table(build_cutoff_table(evaluation)));
   Markup sections;
   size_t rule_index = 0;
   for (size_t cutoff_index = 0; cutoff_index < policy.settings.cutoffs.size(); ++cutoff_index) {

@@ -56,7 +56,7 @@ constexpr char kPage[] = R"(<!DOCTYPE html>
 std::string render_report_page(const EvaluationView& evaluation, const std::vector<std::string>& input_paths) {
   const Settings& settings = evaluation.policy.settings;
   Markup links;
-  for (size_t index = 0; index < settings.cutoffs.size(); ++index) {
+  for (size_t index = 0; index < settings.cutoffs.size() && !evaluation.has_sums(); ++index) {
     links += format_markup(R"(<a href="#cutoff-{}">Cutoff {}</a> )", index, format_name(settings.cutoffs[index].name));
   }
   return format_markup(kPage, format_name(settings.label.column), Markup{kStyleSheet}, links,

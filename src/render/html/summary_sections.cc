@@ -55,6 +55,10 @@ Markup render_verdict(const EvaluationView& evaluation) {
     findings.push_back(
         fmt::format("The policy's tree {}.", describe_difference(values.at("policy_minus_control"), "the control")));
     findings.push_back(fmt::format("It {}.", describe_difference(values.at("policy_minus_best_single"), best_single)));
+    if (evaluation.has_sums()) {
+      findings.push_back(
+          fmt::format("It {}.", describe_difference(values.at("policy_minus_logged"), "the logged treatments")));
+    }
   }
   const std::map<std::string, std::string> empty_cutoffs = describe_empty_cutoffs(evaluation);
   for (const Json& cutoff : result.at("cutoff_values")) {
@@ -78,9 +82,10 @@ Markup render_verdict(const EvaluationView& evaluation) {
   (result.at("training_overlap") == "none" ? findings : warnings)
       .push_back(fmt::format("The rows {}.", describe_training_overlap(evaluation.result.at("training_overlap"))));
   return format_markup(R"(<div class="verdict"><b>Verdict</b> {}<ul>{}</ul><ul class="violation">{}</ul></div>)",
-                       evaluation.has_treatments() ? fmt::format("(differences in {}, with 95% intervals)",
-                                                                 describe_value_unit(evaluation.policy.settings))
-                                                   : "",
+                       evaluation.has_treatments()
+                           ? fmt::format("(differences in {}, with 95% intervals)",
+                                         describe_value_unit(evaluation.policy.settings, result))
+                           : "",
                        render_elements("li", findings), render_elements("li", warnings));
 }
 
@@ -99,8 +104,12 @@ Markup render_settings(const EvaluationView& evaluation, const std::vector<std::
   add_entry("Evaluated", describe_evaluated_rows(evaluation));
   add_entry("Policy", fmt::format("{}, trained on {} rows{}", evaluation.result.value("policy", ""), policy.row_count,
                                   settings.filter.empty() ? "" : " with " + describe_filter(settings.filter)));
-  add_entry("Label", fmt::format("column {}; {} is positive and {} is negative", format_name(settings.label.column),
-                                 format_name(settings.label.values[1]), format_name(settings.label.values[0])));
+  const bool has_outcome = evaluation.result.contains("/roles/outcome"_json_pointer);
+  if (evaluation.has_sums()) add_entry("Estimates", describe_roles(evaluation.result.at("roles")));
+  if (!has_outcome) {
+    add_entry("Label", fmt::format("column {}; {} is positive and {} is negative", format_name(settings.label.column),
+                                   format_name(settings.label.values[1]), format_name(settings.label.values[0])));
+  }
   if (settings.treatment.column) {
     add_entry("Treatment", fmt::format("column {}; {} is the control", format_name(*settings.treatment.column),
                                        format_treatment(settings, 0)));
@@ -111,6 +120,7 @@ Markup render_settings(const EvaluationView& evaluation, const std::vector<std::
         fmt::format("column {}; treatments are compared within each stratum, and strata are weighted by their rows",
                     format_name(*settings.treatment.strata)));
   }
+  if (has_outcome) return format_markup("<dl>{}</dl>", entries);
   std::vector<std::string> payoffs;
   payoffs.reserve(settings.payoffs.size());
   for (const auto& [negative, positive] : settings.payoffs) {

@@ -53,6 +53,7 @@ class TreeRenderer {
       for (const PolicyNode* ancestor = &node; ancestor != nullptr; ancestor = find_parent(policy_, *ancestor)) {
         NodeTotals& totals = totals_[get_index(*ancestor)];
         totals.row_count += result.at("row_count").get<uint64_t>();
+        totals.share += result.value("share", 0.0);
         ++totals.leaf_count;
       }
       for (const Json& uplift : result.at("uplift"))
@@ -74,21 +75,27 @@ class TreeRenderer {
 
   [[nodiscard]] Markup render_leaf_table() const {
     std::vector<std::string> header = {"Leaf", "Rule", "Rows"};
+    const std::string measure = evaluation_.has_sums() ? "Value" : "Positive";
     Markup introduction;
     if (evaluation_.has_treatments()) {
-      header.insert(header.end(), {"Treatment", "Positive under it", "Positive under control", "Evidence in training"});
+      header.insert(header.end(),
+                    {"Treatment", measure + " under it", measure + " under control", "Evidence in training"});
       introduction = format_markup("<p>{}</p>", describe_required_evidence(policy_));
     } else {
-      header.emplace_back("Positive");
+      header.push_back(measure);
     }
     Markup rows;
     for (const auto& [node, result] : leaves_) {
       ClassCounts counts;
       for (const Json& pair : result->at("counts")) counts.insert(counts.end(), pair.begin(), pair.end());
-      Markup cells = format_markup("<td>{}</td>", format_positive_rate(counts, node->treatment));
+      const auto format_measure = [&, &leaf = *result](uint32_t treatment) {
+        return evaluation_.has_sums() ? format_estimate(leaf.at("values").at(treatment))
+                                      : format_positive_rate(counts, treatment);
+      };
+      Markup cells = format_markup("<td>{}</td>", format_measure(node->treatment));
       if (evaluation_.has_treatments()) {
         cells = format_markup(R"({}{}<td>{}</td><td class="text">{}</td>)", render_treatment_cell(*node), cells,
-                              format_positive_rate(counts, 0), describe_evidence(policy_, *node));
+                              format_measure(0), describe_evidence(policy_, *node));
       }
       rows += format_markup(R"(<tr id="node-{}"><td>{}</td><td class="text rule">{}</td><td>{}</td>{}</tr>)"
                             "\n",
@@ -103,7 +110,7 @@ class TreeRenderer {
     Markup tables = format_markup(
         "<h2>Uplift by leaf and treatment</h2><p>The {} minus the control's, with its 95% interval. A cell is shaded "
         "if the interval excludes 0, and outlined for the leaf's treatment.</p>",
-        describe_value_unit(policy_.settings));
+        describe_value_unit(policy_.settings, evaluation_.result));
     for (uint32_t begin = 1; begin < policy_.settings.get_treatment_count(); begin += kTreatmentsPerTable) {
       const uint32_t end = std::min(begin + kTreatmentsPerTable, policy_.settings.get_treatment_count());
       std::vector<std::string> header = {"Leaf"};
@@ -126,6 +133,7 @@ class TreeRenderer {
   struct NodeTotals {
     uint64_t row_count = 0;
     uint64_t leaf_count = 0;
+    double share = 0;  // Only with sums.
   };
   struct Leaf {
     const PolicyNode* node;
@@ -141,16 +149,17 @@ class TreeRenderer {
 
   // Appends one table row for each leaf under `node`. The first begins with `cells`, the ancestors that start there.
   void append_diagram_rows(const PolicyNode& node, std::string_view condition, Markup cells, Markup& rows) const {
-    const auto [row_count, leaf_count] = totals_[get_index(node)];
+    const auto [row_count, leaf_count, share] = totals_[get_index(node)];
     cells += format_markup(
         R"(<td rowspan="{0}" colspan="{1}" style="background:{2}"><div><i>{4}{5}</i> {3}</div></td>)", leaf_count,
         node.split ? 1 : level_count_ + 1 - std::bit_width(node.id), get_treatment_color(node.treatment),
         render_wrappable_text(condition), node.id, format_fixed_mark(policy_.settings, node));
     if (!node.split) {
-      rows += format_markup(R"(<tr>{}<td><a href="#node-{}">Leaf {}</a></td>{}<td>{}</td></tr>)"
-                            "\n",
-                            cells, get_index(node), format_node_id(node), render_treatment_cell(node),
-                            format_ratio(row_count, evaluation_.result.at("row_count")));
+      rows += format_markup(
+          R"(<tr>{}<td><a href="#node-{}">Leaf {}</a></td>{}<td>{}</td></tr>)"
+          "\n",
+          cells, get_index(node), format_node_id(node), render_treatment_cell(node),
+          evaluation_.has_sums() ? format_share(share) : format_ratio(row_count, evaluation_.result.at("row_count")));
       return;
     }
     for (const bool is_left : {true, false}) {

@@ -64,17 +64,9 @@ Number compute_group_term(const Settings& settings, TotalsView root, TotalsView 
 
 }  // namespace
 
-std::optional<Bytes> create_propensity_entry(const Settings& settings, TotalsView root, std::string_view column_name,
-                                             ColumnKind kind, const SumHistogram& histogram) {
-  const std::vector<uint32_t> group_ends = list_group_ends(kind, histogram.get_bin_count());
-  const auto visit_groups = [&](const auto& visit) {
-    uint32_t begin = 0;
-    for (const uint32_t end : group_ends) {
-      const Totals group = histogram.sum_bins(std::exchange(begin, end), end);
-      if (count_rows(group.counts) > 0) visit(group);
-    }
-  };
-  Totals totals = histogram.create_empty_totals();
+std::optional<Rational> compute_propensity_excess(const Settings& settings, TotalsView root,
+                                                  const std::function<void(const TotalsVisitor&)>& visit_groups) {
+  Totals totals{ClassCounts(root.counts.size()), SumVector(root.sums.size())};
   uint64_t limit = 60;
   double estimate = 0;
   visit_groups([&](TotalsView group) {
@@ -91,7 +83,21 @@ std::optional<Bytes> create_propensity_entry(const Settings& settings, TotalsVie
     scaled_sum += (term.get_num() << kTermFractionBits) / term.get_den();
   });
   const Rational excess = (Rational(scaled_sum) >> kTermFractionBits) - limit;
-  return excess > 0 ? std::optional(encode_confounding_entry(column_name, excess)) : std::nullopt;
+  return excess > 0 ? std::optional(excess) : std::nullopt;
+}
+
+std::optional<Bytes> create_propensity_entry(const Settings& settings, TotalsView root, std::string_view column_name,
+                                             ColumnKind kind, const SumHistogram& histogram) {
+  const std::vector<uint32_t> group_ends = list_group_ends(kind, histogram.get_bin_count());
+  const auto visit_groups = [&](const TotalsVisitor& visit) {
+    uint32_t begin = 0;
+    for (const uint32_t end : group_ends) {
+      const Totals group = histogram.sum_bins(std::exchange(begin, end), end);
+      if (count_rows(group.counts) > 0) visit(group);
+    }
+  };
+  const std::optional<Rational> excess = compute_propensity_excess(settings, root, visit_groups);
+  return excess ? std::optional(encode_confounding_entry(column_name, *excess)) : std::nullopt;
 }
 
 void throw_propensity_error(const Settings& settings, ByteView entry, const std::optional<std::string>& stratum) {

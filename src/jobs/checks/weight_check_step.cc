@@ -1,0 +1,192 @@
+#include "jobs/checks/weight_check_step.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cache/cache.h"
+#include "common/canonical_json.h"
+#include "common/error.h"
+#include "input/dataset.h"
+#include "jobs/policy/row_chunks.h"
+#include "model/job.h"
+#include "scoring/stratum.h"
+#include "scoring/sums/propensity_check.h"
+#include "shard/amount_reader.h"
+#include "shard/row_classes.h"
+
+namespace exactsplit {
+namespace {
+
+// The counters of a stratum and treatment: n, W, and the low and the high bits of each row's w^2.
+enum WeightCounter : uint8_t { kRowCount, kWeight, kLowSquare, kHighSquare, kWeightCounterCount };
+constexpr int kLowSquareBitCount = 24;
+constexpr size_t kMaxCounterCount = size_t{1} << 18;
+
+// One tile for each column. Its partial sums are CellKeyHistograms.
+class WeightCheckStep final : public Step {
+ public:
+  WeightCheckStep(const JobContext& context, const ColumnCheck& check, ProgressRange progress)
+      : context_(context),
+        check_(check),
+        progress_(progress),
+        treatment_count_(context.job->settings.get_treatment_count()),
+        column_indices_(context.dataset->sort_by_storage_order(check.column_names)) {}
+
+  [[nodiscard]] StepLayout get_layout() const override {
+    StepLayout layout{.phase = "confounding", .progress_begin = progress_.begin, .progress_end = progress_.end};
+    layout.tiles.resize(column_indices_.size(), {.partial_bytes = 2 * create_histogram().estimate_encoded_bytes()});
+    for (uint32_t index = 0; index < layout.tiles.size(); ++index) layout.tiles[index].group_index = index;
+    return layout;
+  }
+
+  Bytes compute_partial(const TileTask& task, RowRange shard) override {
+    const auto classes = get_row_classes(context_, shard);
+    const auto weights = get_weights(shard);
+    const std::vector<uint8_t> strata = check_.list_stratum_indices(context_, shard);
+    CellKeyHistogram histogram = create_histogram();
+    const auto count_keys = [&](uint64_t row, std::span<const CellKey> keys) {
+      for (const CellKey key : keys) {
+        if ((*classes)[row] != kFilteredRowClass) {
+          const size_t cell =
+              (strata.empty() ? 0 : strata[row] * treatment_count_) + get_class_treatment((*classes)[row]);
+          const uint64_t weight = weights->empty() ? 1 : (*weights)[row];
+          uint64_t* counters = histogram.get_counters(key) + cell * kWeightCounterCount;
+          ++counters[kRowCount];
+          counters[kWeight] += weight;
+          counters[kLowSquare] += weight * weight % (uint64_t{1} << kLowSquareBitCount);
+          counters[kHighSquare] += weight * weight >> kLowSquareBitCount;
+        }
+        ++row;
+      }
+    };
+    read_cell_keys(*context_.dataset, check_.column_names[column_indices_[task.tile_index]], shard,
+                   ignore_filtered_rows(context_, shard, shard), count_keys);
+    return histogram.encode_histogram();
+  }
+
+  [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
+    return {{check_.column_names[column_indices_[tile_index]], shard}};
+  }
+
+  Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
+    return sum_partials(partials).encode_histogram();
+  }
+
+  TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
+    const std::vector<KeyBin> bins = sum_partials(partials).list_bins();
+    for (size_t stratum_index = 0; stratum_index < check_.strata.size(); ++stratum_index) {
+      if (is_unbalanced(bins, stratum_index)) return {.entries = {{column_indices_[task.tile_index], "unbalanced"}}};
+    }
+    return {};
+  }
+
+ private:
+  using Weights = const std::vector<uint32_t>;
+
+  // Is empty if every weight is 1.
+  [[nodiscard]] std::shared_ptr<Weights> get_weights(RowRange shard) const {
+    const Settings& settings = context_.job->settings;
+    if (!settings.has_weights()) return std::make_shared<Weights>();
+    const CacheKey key{fmt::format("row-weights/{}/{}-{}", compute_row_class_digest(context_), shard.begin, shard.end)};
+    return context_.cache->find_or_create_object<Weights>(key, [&] {
+      const auto weights = std::make_shared<std::vector<uint32_t>>(shard.size());
+      visit_classified_chunks(context_, shard, settings.list_summed_columns(),
+                              [&](RowRange rows, std::span<const uint8_t> classes) {
+                                std::ranges::copy(read_chunk_amounts(context_, rows, classes).weights,
+                                                  weights->data() + (rows.begin - shard.begin));
+                              });
+      return SizedObject<Weights>{weights, std::span(*weights).size_bytes()};
+    });
+  }
+
+  [[nodiscard]] CellKeyHistogram create_histogram() const {
+    const size_t counter_count = check_.strata.size() * treatment_count_ * kWeightCounterCount;
+    return {counter_count, std::min(CellKeyHistogram::kMaxBinCount, kMaxCounterCount / counter_count)};
+  }
+
+  [[nodiscard]] CellKeyHistogram sum_partials(std::span<const ByteView> partials) const {
+    CellKeyHistogram sum = create_histogram();
+    std::ranges::for_each(partials, std::bind_front(&CellKeyHistogram::add_encoded_histogram, &sum));
+    return sum;
+  }
+
+  [[nodiscard]] Totals read_totals(const KeyBin& bin, size_t stratum_index) const {
+    Totals totals{ClassCounts(count_classes(treatment_count_)), SumVector(treatment_count_)};
+    for (size_t treatment = 0; treatment < treatment_count_; ++treatment) {
+      const uint64_t* counters = &bin.counters[(stratum_index * treatment_count_ + treatment) * kWeightCounterCount];
+      totals.counts[get_class_index(treatment, kNegativeLabel)] = counters[kRowCount];
+      totals.sums[treatment] = {counters[kWeight],
+                                (Int128{counters[kHighSquare]} << kLowSquareBitCount) + counters[kLowSquare]};
+    }
+    return totals;
+  }
+
+  // Few ranges reveal a gradual imbalance, and single bins one in a few values.
+  [[nodiscard]] bool is_unbalanced(const std::vector<KeyBin>& bins, size_t stratum_index) const {
+    std::vector<Totals> bin_totals;
+    std::vector<KeyBin> row_counts;
+    for (const KeyBin& bin : bins) {
+      Totals totals = read_totals(bin, stratum_index);
+      if (count_rows(totals.counts) == 0) continue;
+      row_counts.push_back({bin.first_key, {count_rows(totals.counts)}});
+      bin_totals.push_back(std::move(totals));
+    }
+    const std::vector<KeyBin> ranges = merge_into_ranges(row_counts, kCheckedRangeCount);
+    std::vector<Totals> range_totals;
+    for (size_t index = 0; index < bin_totals.size(); ++index) {
+      if (range_totals.size() < ranges.size() && ranges[range_totals.size()].first_key == row_counts[index].first_key) {
+        range_totals.push_back(bin_totals[index]);
+      } else {
+        range_totals.back() = add_totals(range_totals.back(), bin_totals[index]);
+      }
+    }
+    const Settings& settings = context_.job->settings;
+    return are_weights_unbalanced(settings, range_totals) || are_weights_unbalanced(settings, bin_totals);
+  }
+
+  const JobContext& context_;
+  const ColumnCheck& check_;
+  ProgressRange progress_;
+  size_t treatment_count_;
+  std::vector<uint32_t> column_indices_;  // By tile.
+};
+
+}  // namespace
+
+bool are_weights_unbalanced(const Settings& settings, const std::vector<Totals>& groups) {
+  if (groups.empty()) return false;
+  Totals root = groups.front();
+  for (const Totals& group : std::span(groups).subspan(1)) root = add_totals(root, group);
+  Stratum stratum;
+  for (uint32_t treatment = 0; treatment < root.sums.size(); ++treatment) {
+    if (count_treatment_rows(root.counts, treatment) > 0) stratum.treatments.push_back(treatment);
+  }
+  if (stratum.treatments.size() < 2) return false;
+  const auto visit_groups = [&](const TotalsVisitor& visit) {
+    for (const Totals& group : groups) {
+      if (count_rows(group.counts) > 0) visit(stratum.compact_totals(group));
+    }
+  };
+  return compute_propensity_excess(settings, stratum.compact_totals(root), visit_groups).has_value();
+}
+
+void throw_unbalanced_weights(const Settings& settings, std::string_view grouping, std::string_view advice) {
+  const std::optional<std::string>& propensity_column = settings.sums->propensity_column;
+  throw_invalid_input(
+      "cannot estimate a value: {}{} (--no-balance-check skips this check)",
+      propensity_column ? fmt::format("the rows contradict the propensities in column {}: weighted by them, the "
+                                      "treatments still differ in {}; give the probability with which each row got its "
+                                      "treatment, and exclude rows in which a treatment had none with --filter",
+                                      quote_text(*propensity_column), grouping)
+                        : fmt::format("treatment assignment depends on {}; name the column with each row's probability "
+                                      "of its treatment in --propensity",
+                                      grouping),
+      advice);
+}
+
+std::unique_ptr<Step> create_weight_check_step(const JobContext& context, const ColumnCheck& check,
+                                               ProgressRange progress) {
+  return check.column_names.empty() ? nullptr : std::make_unique<WeightCheckStep>(context, check, progress);
+}
+
+}  // namespace exactsplit

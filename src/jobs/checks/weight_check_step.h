@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "jobs/checks/column_check_step.h"
+#include "model/settings.h"
+#include "model/sums.h"
+
+// The propensity check of docs/amounts.md on the rows of an evaluation with sums. Thread-safe.
+namespace exactsplit {
+
+// Returns whether the treatments' weights depend on the `groups` of one stratum. It reads only n, W and A, of the
+// treatments that have rows.
+bool are_weights_unbalanced(const Settings& settings, const std::vector<Totals>& groups);
+
+// Throws kRefused. `grouping` is a text such as `column "age"`.
+[[noreturn]] void throw_unbalanced_weights(const Settings& settings, std::string_view grouping,
+                                           std::string_view advice = "");
+
+// Returns the step that checks each column, or null if there is none. Its decision has an entry under the index of each
+// column that fails. The references must outlive it.
+std::unique_ptr<Step> create_weight_check_step(const JobContext& context, const ColumnCheck& check,
+                                               ProgressRange progress);
+
+}  // namespace exactsplit

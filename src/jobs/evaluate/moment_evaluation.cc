@@ -1,0 +1,291 @@
+#include "jobs/evaluate/moment_evaluation.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "common/canonical_json.h"
+#include "jobs/checks/weight_check_step.h"
+#include "jobs/evaluate/evaluation.h"
+#include "jobs/evaluate/moment_estimator.h"
+#include "jobs/policy/decision_monitoring.h"
+#include "jobs/policy/row_chunks.h"
+#include "model/job.h"
+#include "render/rule_text.h"
+#include "scoring/sum_estimates.h"
+#include "shard/row_classes.h"
+
+namespace exactsplit {
+namespace {
+
+using Json = nlohmann::json;
+
+// The groups of rows to which a tree or a cutoff assigns treatments.
+class Assignment {
+ public:
+  explicit Assignment(const Policy& policy) : policy_(policy) {}
+
+  void add_group(const std::optional<std::string>& stratum, uint32_t treatment, GroupMoments group) {
+    accumulate_moments(group, groups_[{policy_.find_node(1, stratum), treatment}]);
+  }
+
+  [[nodiscard]] Json describe_values(const Settings& settings, const GroupMoments& total) const {
+    std::vector<GroupMoments> groups;
+    std::vector<TreatmentPool> pools;
+    for (const auto& [key, group] : groups_) {
+      pools.push_back({{groups.size()}, key.second});
+      groups.push_back(group);
+    }
+    const MomentEstimator estimator(settings, std::move(groups), total);
+    const OptionalEstimate value = estimator.estimate_assignment(pools);
+    const OptionalEstimate control = estimate_constant(estimator, 0);
+    OptionalEstimate best_single = control;
+    uint32_t best_treatment = 0;
+    for (uint32_t treatment = 1; treatment < settings.get_treatment_count(); ++treatment) {
+      OptionalEstimate candidate = estimate_constant(estimator, treatment);
+      if (!candidate || (best_single && candidate->value <= best_single->value)) continue;
+      best_single = std::move(candidate);
+      best_treatment = treatment;
+    }
+    Json values = {{"policy", estimator.describe_interval(value)},
+                   {"best_single_treatment", settings.treatment.values[best_treatment]}};
+    const auto add_baseline = [&](const std::string& name, const OptionalEstimate& baseline) {
+      values[name] = estimator.describe_interval(baseline);
+      values["policy_minus_" + name] = estimator.describe_interval(subtract_estimates(value, baseline));
+    };
+    add_baseline("control", control);
+    add_baseline("best_single", best_single);
+    add_baseline("logged", estimator.estimate_logged_value());
+    return values;
+  }
+
+ private:
+  // Pools whole strata only if a group lacks the treatment, because equal pools cancel in a difference. A stratum gets
+  // the control instead of a treatment that it lacked in training.
+  [[nodiscard]] OptionalEstimate estimate_constant(const MomentEstimator& estimator, uint32_t treatment) const {
+    std::vector<TreatmentPool> group_pools;
+    std::vector<TreatmentPool> stratum_pools;
+    const PolicyNode* previous_root = nullptr;
+    for (const auto& [key, group] : groups_) {
+      const uint32_t restricted = count_treatment_rows(key.first->counts, treatment) > 0 ? treatment : 0;
+      if (std::exchange(previous_root, key.first) != key.first) stratum_pools.push_back({{}, restricted});
+      stratum_pools.back().group_indices.push_back(group_pools.size());
+      group_pools.push_back({{group_pools.size()}, restricted});
+    }
+    OptionalEstimate estimate = estimator.estimate_assignment(group_pools);
+    return estimate ? estimate : estimator.estimate_assignment(stratum_pools);
+  }
+
+  const Policy& policy_;
+  std::map<std::pair<const PolicyNode*, uint32_t>, GroupMoments> groups_;  // By root and assigned treatment.
+};
+
+// Returns, for each of policy.cutoffs, the rows of its scope that it does not select.
+std::vector<GroupMoments> list_remainders(const Policy& policy, const PolicyRouter& router,
+                                          const std::vector<GroupMoments>& groups) {
+  std::vector<GroupMoments> remainders(policy.cutoffs.size());
+  for (uint32_t index = 0; index < policy.nodes.size(); ++index) {
+    for (size_t cutoff = 0; cutoff < policy.settings.cutoffs.size() && !policy.nodes[index].split; ++cutoff)
+      accumulate_moments(groups[index], remainders[router.get_rule_index(cutoff, index)]);
+  }
+  for (size_t index = 0; index < remainders.size(); ++index) {
+    for (size_t treatment = 0; treatment < remainders[index].size(); ++treatment)
+      remainders[index][treatment] -= groups[policy.nodes.size() + index][treatment];
+  }
+  return remainders;
+}
+
+Totals convert_to_totals(const GroupMoments& group) {
+  Totals totals{ClassCounts(count_classes(group.size())), {}};
+  for (const RowMoments& moments : group) {
+    totals.counts[get_class_index(totals.sums.size(), kNegativeLabel)] = moments.get_row_count();
+    totals.sums.push_back(moments.weighted);
+  }
+  return totals;
+}
+
+class MomentEvaluator {
+ public:
+  MomentEvaluator(const Policy& policy, const Settings& settings, const std::vector<GroupMoments>& groups)
+      : settings_(settings) {
+    for (size_t index = 0; index < policy.nodes.size(); ++index) accumulate_moments(groups[index], total_);
+    for (const RowMoments& moments : total_) row_count_ += moments.get_row_count();
+  }
+
+  [[nodiscard]] const GroupMoments& get_total() const { return total_; }
+
+  // Returns the counts that `group` would have among as many rows of the population as the job has.
+  [[nodiscard]] ClassCounts count_population_rows(const GroupMoments& group) const {
+    const auto scale_weight = [&](Int128 weight) {
+      return mpz_class(divide_weights(weight, sum_sampling_weights(total_)) * row_count_ + Rational(1, 2)).get_ui();
+    };
+    Int128 positive_weight = 0;
+    for (const RowMoments& moments : group) positive_weight += settings_.has_outcome() ? 0 : moments.sampled.amount;
+    ClassCounts counts(count_classes(1));
+    counts[kPositiveLabel] = scale_weight(positive_weight);
+    counts[kNegativeLabel] = scale_weight(sum_sampling_weights(group)) - counts[kPositiveLabel];
+    return counts;
+  }
+
+  [[nodiscard]] Json describe_leaf(const PolicyNode& node, CountSpan counts, const GroupMoments& group) const {
+    Json leaf = describe_leaf_rows(settings_, node, counts);
+    leaf["share"] = round_to_double(divide_weights(sum_sampling_weights(group), sum_sampling_weights(total_)));
+    const MomentEstimator estimator(settings_, {group}, total_);
+    const OptionalEstimate control = estimator.estimate_assignment({{{0}, 0}});
+    for (uint32_t treatment = 0; treatment < group.size(); ++treatment) {
+      const OptionalEstimate value = estimator.estimate_assignment({{{0}, treatment}});
+      leaf["values"].push_back(estimator.describe_interval(value));
+      leaf["uplift"].push_back(
+          estimator.describe_interval(treatment == 0 ? LinearEstimate() : subtract_estimates(value, control)));
+    }
+    return leaf;
+  }
+
+  // Returns null for an objective that weights do not define, or that needs a treatment without rows.
+  [[nodiscard]] Json compute_objective(const CutoffSettings& cutoff, const PolicyCutoff& rule,
+                                       const GroupMoments& selection) const {
+    const double size = round_to_double(
+        divide_weights(sum_sampling_weights(selection), settings_.sums->weight_column ? kWeightScale : 1));
+    if (size == 0 || cutoff.objective == Objective::kVolume) return size;
+    if (cutoff.objective != Objective::kProfit && cutoff.objective != Objective::kUplift) return nullptr;
+    const MomentEstimator estimator(settings_, {selection}, total_);
+    OptionalEstimate value = estimator.estimate_assignment({{{0}, 0}});
+    if (rule.treatment) value = subtract_estimates(estimator.estimate_assignment({{{0}, *rule.treatment}}), value);
+    return value ? Json(size * value->value) : Json();
+  }
+
+  static Rational divide_weights(Int128 part, Int128 total) {
+    return Rational(convert_to_integer(part)) / convert_to_integer(std::max<Int128>(total, 1));
+  }
+
+ private:
+  const Settings& settings_;
+  GroupMoments total_;
+  uint64_t row_count_ = 0;
+};
+
+}  // namespace
+
+Counters count_policy_moments(const JobContext& context, const Policy& policy, const PolicyRouter& router,
+                              RowRange shard) {
+  const auto shard_classes = get_row_classes(context, shard);
+  const uint32_t treatment_count = policy.settings.get_treatment_count();
+  const size_t group_count = policy.nodes.size() + policy.cutoffs.size();
+  const auto count_chunk = [&](RowRange rows, Counters& counters) {
+    const auto classes = std::span(*shard_classes).subspan(rows.begin - shard.begin, rows.size());
+    const std::vector<uint32_t> offsets = list_unfiltered_offsets(classes);
+    const std::vector<uint32_t> leaves = router.route_rows(*context.dataset, rows, classes);
+    const ChunkMoments chunk(context, rows, classes);
+    std::vector groups(group_count, GroupMoments(treatment_count));
+    for (const uint32_t offset : offsets) chunk.add_row(offset, groups[leaves[offset]]);
+    for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) {
+      const std::vector<ScoreResult> results = router.compare_scores(*context.dataset, rows, classes, index, leaves);
+      for (const uint32_t offset : offsets) {
+        if (results[offset] == ScoreResult::kSelected)
+          chunk.add_row(offset, groups[policy.nodes.size() + router.get_rule_index(index, leaves[offset])]);
+      }
+    }
+    counters = encode_moments(groups);
+  };
+  std::vector<std::string> column_names = router.list_read_columns();
+  std::ranges::move(context.job->settings.list_summed_columns(), std::back_inserter(column_names));
+  return sum_chunk_counters(context, shard, column_names, count_moment_counters(group_count, treatment_count),
+                            count_chunk);
+}
+
+void check_leaf_support(const Policy& policy, const Settings& settings, const DecisionCounts& counts) {
+  constexpr size_t kMaxListedLeafCount = 10;
+  if (!settings.sums->propensity_column) return;
+  std::vector<std::string> findings;
+  for (size_t index = 0; index < policy.nodes.size() && findings.size() < kMaxListedLeafCount; ++index) {
+    const PolicyNode& node = policy.nodes[index];
+    const uint64_t row_count = count_rows(counts.leaves[index]);
+    if (row_count == 0 || count_treatment_rows(counts.leaves[index], node.treatment) > 0) continue;
+    findings.push_back(fmt::format("none of the {} rows of leaf {} got its treatment {}", row_count,
+                                   format_node_id(node), quote_text(settings.treatment.values[node.treatment])));
+  }
+  if (findings.empty()) return;
+  throw_invalid_input(
+      "cannot estimate the policy's value: {}; use more rows, from a logging policy that gave each treatment a "
+      "probability above 0",
+      fmt::join(findings, ", and "));
+}
+
+void check_decision_weights(const Policy& policy, const Settings& settings, const PolicyRouter& router,
+                            const std::vector<GroupMoments>& groups) {
+  std::map<std::optional<std::string>, std::vector<Totals>> leaves_by_stratum;
+  for (size_t index = 0; index < policy.nodes.size(); ++index)
+    leaves_by_stratum[policy.nodes[index].stratum].push_back(convert_to_totals(groups[index]));
+  for (const auto& [stratum, leaves] : leaves_by_stratum) {
+    if (are_weights_unbalanced(settings, leaves))
+      throw_unbalanced_weights(settings, "the policy's leaf" + format_stratum_suffix(stratum));
+  }
+  const std::vector<GroupMoments> remainders = list_remainders(policy, router, groups);
+  for (size_t index = 0; index < policy.cutoffs.size(); ++index) {
+    const PolicyCutoff& rule = policy.cutoffs[index];
+    if (settings.treatment.strata && !rule.stratum) continue;  // Strata differ in their treatments.
+    if (are_weights_unbalanced(
+            settings, {convert_to_totals(groups[policy.nodes.size() + index]), convert_to_totals(remainders[index])}))
+      throw_unbalanced_weights(settings, "the selection of cutoff " + quote_text(rule.name));
+  }
+}
+
+Json build_moment_evaluation(const Policy& policy, const Settings& settings, const PolicyRouter& router,
+                             const DecisionCounts& counts, const std::vector<GroupMoments>& groups) {
+  const MomentEvaluator evaluator(policy, settings, groups);
+  const size_t node_count = policy.nodes.size();
+  std::vector<ClassCounts> population_leaves;
+  std::vector<ClassCounts> population_selections;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const uint64_t row_count = count_rows(convert_to_totals(groups[index]).counts);
+    const uint64_t expected =
+        count_rows(index < node_count ? counts.leaves[index] : counts.selections[index - node_count]);
+    if (row_count != expected)
+      throw_internal("cannot sum group {}: row_count={}, expected {}", index, row_count, expected);
+    (index < node_count ? population_leaves : population_selections)
+        .push_back(evaluator.count_population_rows(groups[index]));
+  }
+  const DecisionCounts population(policy, router, std::move(population_leaves), std::move(population_selections));
+  Json evaluation = monitor_decisions(policy, router, population);
+  evaluation.update({{"counts", convert_counts_to_pairs(counts.total)},
+                     {"cutoffs", Json::array()},
+                     {"cutoff_values", Json::array()}});
+
+  Assignment tree(policy);
+  for (size_t index = 0; index < node_count; ++index) {
+    const PolicyNode& node = policy.nodes[index];
+    if (node.split) continue;
+    tree.add_group(node.stratum, node.treatment, groups[index]);
+    evaluation["leaves"].push_back(evaluator.describe_leaf(node, counts.leaves[index], groups[index]));
+  }
+  evaluation["value"] = tree.describe_values(settings, evaluator.get_total());
+
+  const std::vector<GroupMoments> remainders = list_remainders(policy, router, groups);
+  for (size_t cutoff_index = 0; cutoff_index < settings.cutoffs.size(); ++cutoff_index) {
+    const CutoffSettings& cutoff = settings.cutoffs[cutoff_index];
+    const Range rule_indices = router.get_rule_indices(cutoff_index);
+    Assignment assignment(policy);
+    for (size_t index = rule_indices.begin; index < rule_indices.end; ++index) {
+      const PolicyCutoff& rule = policy.cutoffs[index];
+      const GroupMoments& selection = groups[node_count + index];
+      const Int128 weight = sum_sampling_weights(selection);
+      Json result = describe_rule_rows(cutoff, rule, counts.scopes[index], counts.selections[index],
+                                       list_violations(cutoff, population.scopes[index], population.selections[index]));
+      result["value"] = evaluator.compute_objective(cutoff, rule, selection);
+      result["share"] =
+          round_to_double(MomentEvaluator::divide_weights(weight, weight + sum_sampling_weights(remainders[index])));
+      evaluation["cutoffs"].push_back(std::move(result));
+      if (cutoff.objective != Objective::kUplift) continue;
+      assignment.add_group(rule.stratum, rule.treatment.value_or(0), selection);
+      assignment.add_group(rule.stratum, 0, remainders[index]);
+    }
+    if (cutoff.objective != Objective::kUplift) continue;
+    evaluation["cutoff_values"].push_back(assignment.describe_values(settings, evaluator.get_total()));
+    evaluation["cutoff_values"].back()["name"] = cutoff.name;
+  }
+  return evaluation;
+}
+
+}  // namespace exactsplit

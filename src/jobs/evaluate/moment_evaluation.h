@@ -1,0 +1,29 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <vector>
+
+#include "jobs/evaluate/row_moments.h"
+#include "jobs/policy/decision_counts.h"
+
+// The evaluation of a policy on rows with amounts, weights or propensities. `settings` are the policy's, with the roles
+// of the evaluated rows. `groups` are the moments of each of policy.nodes, and then of each selection of
+// policy.cutoffs. Thread-safe.
+namespace exactsplit {
+
+// Returns the counters of the groups. Follows the validation step.
+Counters count_policy_moments(const JobContext& context, const Policy& policy, const PolicyRouter& router,
+                              RowRange shard);
+
+// Throws kRefused if `settings` have propensities, and a leaf has rows, but none that got its treatment.
+void check_leaf_support(const Policy& policy, const Settings& settings, const DecisionCounts& counts);
+
+// Throws kRefused if the treatments' weights depend on the leaves of a stratum, or on the selection of a cutoff.
+void check_decision_weights(const Policy& policy, const Settings& settings, const PolicyRouter& router,
+                            const std::vector<GroupMoments>& groups);
+
+// Like build_evaluation. Throws kInternal unless `groups` have the rows of `counts`.
+nlohmann::json build_moment_evaluation(const Policy& policy, const Settings& settings, const PolicyRouter& router,
+                                       const DecisionCounts& counts, const std::vector<GroupMoments>& groups);
+
+}  // namespace exactsplit
