@@ -136,6 +136,22 @@ def test_weights_restore_the_population_of_a_sample(policy_path, tmp_path):
         assert result["value"][name]["lower"] < expected["value"][name]["estimate"] < result["value"][name]["upper"]
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_weighted_policy_without_treatment_meets_its_constraints_on_its_training_rows(tmp_path, seed):
+    cutoff = {"score": "z", "select": "above", "objective": "volume"}
+    cutoffs = [cutoff | {"name": "all"}, cutoff | {"name": "third", "max_selected_fraction": "1/3"}]
+    job = {"label": {"column": "accepted"}, "weight_column": "weight", "features": ["x", "z"], "cutoffs": cutoffs}
+    table = create_logged_table(5000, seed)
+    path = train_policy(tmp_path, job | {"tree": {"max_depth": 4, "min_z_score": 0}}, table)
+    result = read_json("evaluate", path, tmp_path / "data", "--fail-on-violation", "--max-psi=0")
+    assert result["value"]["policy"]["estimate"] == pytest.approx(
+        np.average(table["accepted"], weights=table["weight"])
+    )
+    expected = [float(cutoff["value"]) for cutoff in json.loads(path.read_text())["cutoffs"]]
+    assert [cutoff["value"] for cutoff in result["cutoffs"]] == expected
+    assert "Value (positive rate)" in run_command("report", path, tmp_path / "data").stdout
+
+
 def test_strata_with_different_treatments_are_weighted_by_their_rows(tmp_path):
     rows = ROWS[(ROWS.channel != "web") | (ROWS.offer != "b")]
     rows = rows.assign(propensity=rows.propensity / np.where(rows.channel == "web", np.where(rows.z > 0, 0.4, 0.8), 1))
@@ -177,7 +193,7 @@ def test_rows_that_give_no_estimate_are_refused(policy_path, tmp_path, command, 
 @pytest.mark.parametrize(
     ("options", "expected_text"),
     [
-        (ROLES[:-1], 'treatment assignment depends on column "z"'),
+        (ROLES[:-1], 'treatment assignment depends on column "propensity", "z"'),
         (ROLES[:2], 'may include a cost of treatment "a"'),
         ([*ROLES, "--cost=c=1"], 'unknown or duplicate treatment "c"'),
         ([*ROLES, "--cost=a=1"], "once for each treatment"),
@@ -198,7 +214,11 @@ def test_diff_values_label_policy_on_the_roles_of_the_other(policy_path, label_p
     expected = read_json("evaluate", policy_path, rows_path)["value"]
     assert expected["best_single_treatment"] == "a"
     result = read_json("diff", label_policy_path, policy_path, rows_path, "--require-improvement")
-    assert result["value_difference"] == pytest.approx(expected["policy_minus_best_single"])
+    difference, selected = result["value_difference"], expected["policy_minus_best_single"]
+    assert difference["estimate"] == pytest.approx(selected["estimate"])
+    # The best of three treatments has the normal quantile of 1 - 0.05 / 6.
+    ratio = (selected["upper"] - selected["lower"]) / (difference["upper"] - difference["lower"])
+    assert ratio == pytest.approx(2.394 / NORMAL_QUANTILE, rel=0.01)
     reverse = compare_policies(policy_path, label_policy_path, ROWS, value=True, program=PROGRAM)
     assert not reverse.is_improvement and reverse.values.upper[0] == pytest.approx(-result["value_difference"]["lower"])
     unlabeled = read_json("diff", label_policy_path, policy_path, write_rows(tmp_path, ROWS[["x"]]))

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <numbers>
+#include <tuple>
 
 #include "jobs/evaluate/interval_estimate.h"
 #include "scoring/payoff_table.h"
@@ -29,6 +31,16 @@ Rational sum_products(const TreatmentSums& sums, const double* first, const doub
   return first_constant * second[0] * convert_to_integer(sums.squared_weight) +
          (first_constant * second[1] + first_slope * second[0]) * convert_to_integer(sums.cross_product) +
          first_slope * second[1] * convert_to_integer(sums.squared_amount);
+}
+
+// Returns the two-sided normal quantile for kConfidenceLevel, with Bonferroni's correction. It is rounded up to a
+// multiple of kStep above that of one interval, so that it does not depend on the last bits of std::erfc.
+double compute_simultaneous_quantile(uint32_t interval_count) {
+  constexpr double kStep = 1.0 / 64;
+  double quantile = kNormalQuantile;
+  while (interval_count > 1 && interval_count * std::erfc(quantile / std::numbers::sqrt2) > 1 - kConfidenceLevel)
+    quantile += kStep;
+  return quantile;
 }
 
 }  // namespace
@@ -117,7 +129,7 @@ LinearEstimate MomentEstimator::estimate_logged_value() const {
   return estimate;
 }
 
-nlohmann::json MomentEstimator::describe_interval(const OptionalEstimate& estimate) const {
+nlohmann::json MomentEstimator::describe_interval(const OptionalEstimate& estimate, uint32_t candidate_count) const {
   if (!estimate) return nullptr;
   double variance = 0;
   // The groups of a pool have one coefficient of w y, and share its added rows. So do all groups for k y.
@@ -137,7 +149,7 @@ nlohmann::json MomentEstimator::describe_interval(const OptionalEstimate& estima
     const double row_effect = std::get<double>(key) * divide_sums(sums.squared_weight, sums.weight);
     variance += kAddedRowCount * typical_squared_amount_ * row_effect * row_effect;
   }
-  const double margin = kNormalQuantile * std::sqrt(variance);
+  const double margin = compute_simultaneous_quantile(candidate_count) * std::sqrt(variance);
   nlohmann::json interval = {
       {"estimate", estimate->value}, {"lower", estimate->value - margin}, {"upper", estimate->value + margin}};
   if (estimate->effective_row_count) interval["effective_row_count"] = *estimate->effective_row_count;

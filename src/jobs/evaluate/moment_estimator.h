@@ -41,8 +41,9 @@ class MomentEstimator {
   // Returns the mean payoff of the treatments that the rows got. The groups must have rows.
   [[nodiscard]] LinearEstimate estimate_logged_value() const;
 
-  // Returns {"estimate", "lower", "upper"} and any "effective_row_count", or null.
-  [[nodiscard]] nlohmann::json describe_interval(const OptionalEstimate& estimate) const;
+  // Returns {"estimate", "lower", "upper"} and any "effective_row_count", or null. If the estimate was selected among
+  // `candidate_count` by their values, the interval is one of that many simultaneous ones.
+  [[nodiscard]] nlohmann::json describe_interval(const OptionalEstimate& estimate, uint32_t candidate_count = 1) const;
 
  private:
   const Settings& settings_;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -27,7 +28,7 @@ class Assignment {
  public:
   explicit Assignment(const Policy& policy) : policy_(policy) {}
 
-  void add_group(const std::optional<std::string>& stratum, uint32_t treatment, GroupMoments group) {
+  void add_group(const std::optional<std::string>& stratum, uint32_t treatment, const GroupMoments& group) {
     accumulate_moments(group, groups_[{policy_.find_node(1, stratum), treatment}]);
   }
 
@@ -51,13 +52,14 @@ class Assignment {
     }
     Json values = {{"policy", estimator.describe_interval(value)},
                    {"best_single_treatment", settings.treatment.values[best_treatment]}};
-    const auto add_baseline = [&](const std::string& name, const OptionalEstimate& baseline) {
-      values[name] = estimator.describe_interval(baseline);
-      values["policy_minus_" + name] = estimator.describe_interval(subtract_estimates(value, baseline));
+    const auto add_baseline = [&](const std::string& name, const OptionalEstimate& baseline, uint32_t candidate_count) {
+      values[name] = estimator.describe_interval(baseline, candidate_count);
+      values["policy_minus_" + name] =
+          estimator.describe_interval(subtract_estimates(value, baseline), candidate_count);
     };
-    add_baseline("control", control);
-    add_baseline("best_single", best_single);
-    add_baseline("logged", estimator.estimate_logged_value());
+    add_baseline("control", control, 1);
+    add_baseline("best_single", best_single, settings.get_treatment_count());
+    add_baseline("logged", estimator.estimate_logged_value(), 1);
     return values;
   }
 
@@ -116,17 +118,19 @@ class MomentEvaluator {
 
   [[nodiscard]] const GroupMoments& get_total() const { return total_; }
 
-  // Returns the counts that `group` would have among as many rows of the population as the job has.
+  // Returns the sums of k by label, as the counts of one treatment. An outcome has no positive label.
+  [[nodiscard]] ClassCounts sum_label_weights(const GroupMoments& group) const {
+    ClassCounts weights(count_classes(1));
+    for (const RowMoments& moments : group)
+      weights[kPositiveLabel] += settings_.has_outcome() ? 0 : moments.sampled.amount;
+    weights[kNegativeLabel] = sum_sampling_weights(group) - weights[kPositiveLabel];
+    return weights;
+  }
+
+  // Returns the rows that `group` would have among as many rows of the population as the job has, as one class.
   [[nodiscard]] ClassCounts count_population_rows(const GroupMoments& group) const {
-    const auto scale_weight = [&](Int128 weight) {
-      return mpz_class(divide_weights(weight, sum_sampling_weights(total_)) * row_count_ + Rational(1, 2)).get_ui();
-    };
-    Int128 positive_weight = 0;
-    for (const RowMoments& moments : group) positive_weight += settings_.has_outcome() ? 0 : moments.sampled.amount;
-    ClassCounts counts(count_classes(1));
-    counts[kPositiveLabel] = scale_weight(positive_weight);
-    counts[kNegativeLabel] = scale_weight(sum_sampling_weights(group)) - counts[kPositiveLabel];
-    return counts;
+    const Rational share = divide_weights(sum_sampling_weights(group), sum_sampling_weights(total_));
+    return {mpz_class(share * row_count_ + Rational(1, 2)).get_ui()};
   }
 
   [[nodiscard]] Json describe_leaf(const PolicyNode& node, CountSpan counts, const GroupMoments& group) const {
@@ -236,19 +240,25 @@ Json build_moment_evaluation(const Policy& policy, const Settings& settings, con
                              const DecisionCounts& counts, const std::vector<GroupMoments>& groups) {
   const MomentEvaluator evaluator(policy, settings, groups);
   const size_t node_count = policy.nodes.size();
-  std::vector<ClassCounts> population_leaves;
-  std::vector<ClassCounts> population_selections;
   for (size_t index = 0; index < groups.size(); ++index) {
     const uint64_t row_count = count_rows(convert_to_totals(groups[index]).counts);
     const uint64_t expected =
         count_rows(index < node_count ? counts.leaves[index] : counts.selections[index - node_count]);
     if (row_count != expected)
       throw_internal("cannot sum group {}: row_count={}, expected {}", index, row_count, expected);
-    (index < node_count ? population_leaves : population_selections)
-        .push_back(evaluator.count_population_rows(groups[index]));
   }
-  const DecisionCounts population(policy, router, std::move(population_leaves), std::move(population_selections));
-  Json evaluation = monitor_decisions(policy, router, population);
+  const auto convert_groups = [&](const auto& convert_group) {
+    std::vector<ClassCounts> leaves;
+    std::vector<ClassCounts> selections;
+    for (const GroupMoments& group : groups)
+      (leaves.size() < node_count ? leaves : selections).push_back(std::invoke(convert_group, evaluator, group));
+    return DecisionCounts(policy, router, std::move(leaves), std::move(selections));
+  };
+  // Constraints need exact ratios, and the noise of a stability index needs the number of rows.
+  const DecisionCounts weights = convert_groups(&MomentEvaluator::sum_label_weights);
+  Json evaluation = monitor_decisions(policy, router, weights);
+  evaluation["stability"] =
+      monitor_decisions(policy, router, convert_groups(&MomentEvaluator::count_population_rows)).at("stability");
   evaluation.update({{"counts", convert_counts_to_pairs(counts.total)},
                      {"cutoffs", Json::array()},
                      {"cutoff_values", Json::array()}});
@@ -272,7 +282,7 @@ Json build_moment_evaluation(const Policy& policy, const Settings& settings, con
       const GroupMoments& selection = groups[node_count + index];
       const Int128 weight = sum_sampling_weights(selection);
       Json result = describe_rule_rows(cutoff, rule, counts.scopes[index], counts.selections[index],
-                                       list_violations(cutoff, population.scopes[index], population.selections[index]));
+                                       list_violations(cutoff, weights.scopes[index], weights.selections[index]));
       result["value"] = evaluator.compute_objective(cutoff, rule, selection);
       result["share"] =
           round_to_double(MomentEvaluator::divide_weights(weight, weight + sum_sampling_weights(remainders[index])));

@@ -38,6 +38,7 @@ std::array<uint64_t, 2> count_selected_rows(const DecisionCounts& counts, Range 
   uint64_t row_count = 0;
   for (size_t index = rule_indices.begin; index < rule_indices.end; ++index)
     row_count += count_rows(counts.selections[index]);
+  row_count = std::min(row_count, count_rows(counts.total));  // Weighted counts are rounded separately.
   return {row_count, count_rows(counts.total) - row_count};
 }
 
