@@ -60,20 +60,31 @@ def test_job_finishes_when_half_of_its_workers_vanish_silently(tmp_path, workloa
         assert cluster.wait_for_outcome(job)["state"] == "succeeded"
 
 
-def test_every_client_reports_why_job_does_not_advance(tmp_path, workload_directory):
+def test_every_client_reports_why_job_does_not_advance(tmp_path, stealable_jobs, stealable_directory):
+    """No worker has all files, so each tile needs a partial sum even if tasks are stolen or a member is slow."""
+    first_path, *other_paths = sorted(stealable_directory.glob("data/*"))
+    for name, paths in {"unique": [first_path], "replicated": other_paths}.items():
+        (tmp_path / name / "data").mkdir(parents=True)
+        for path in paths:
+            (tmp_path / name / "data" / path.name).hardlink_to(path)
     with FaultCluster(tmp_path, "proxy", failure_timeout=3) as cluster:
-        root, _, last_node = cluster.add_nodes(3)
+
+        def add_node(directory_name):
+            return cluster.add_nodes(1, "--data-directory", tmp_path / directory_name)[0]
+
+        root, _, last_node = map(add_node, ["replicated", "unique", "replicated"])
+        case = cluster.client.pin_inventory(stealable_jobs["freezing"].case.replace_input(paths=["local://data"]))
         client = exactsplit.Client(root.address, credentials=cluster.credentials_path)
         readers = [
             lambda: root.worker.request_document(f"/v1/jobs/{job.job_id}")["progress"]["detail"],
             lambda: client.get_status(job.job_id).progress["detail"],
             lambda: cluster.read_output("status", job.job_id, "--cluster", root.address),
         ]
-        with suspend_job(cluster, load_cases(workload_directory)["synthetic_wide"], "level 0") as (job, _):
+        with suspend_job(cluster, case, "level 0") as (job, _):
             for read_status in readers:
                 for _ in range(3):
                     last_node.stop_process()
-                    (last_node,) = cluster.add_nodes(1)
+                    last_node = add_node("replicated")
                     wait_until(lambda node=last_node: "epoch=" in node.read_log())
                 wait_until(lambda read=read_status: "epochs in a row have ended before a tile was finished" in read())
         cluster.wait_for_outcome(job)
