@@ -148,4 +148,4 @@ def test_row_groups_send_fewer_bytes_for_the_same_result(tmp_path, grid_case, ro
             with intercept_frames(cluster, frames.append):
                 cluster.run_job(replace(grid_case, parameters={"row_group_width": size, "speculation": False}))
             partial_sizes.append(sum(len(frame.payload) for frame in frames if frame.get_body_field() == PARTIAL))
-        assert partial_sizes[1] < partial_sizes[0]
+        assert partial_sizes[1] < 0.75 * partial_sizes[0]  # Two jobs at one width differ by several percent.
