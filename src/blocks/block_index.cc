@@ -14,6 +14,21 @@ bool shares_stripe(const Segment& segment, const BlockUsage& usage) {
 
 }  // namespace
 
+void SurplusBlocks::set_groups(const std::vector<uint32_t>& column_groups) {
+  other_groups_.assign(column_groups.begin(), column_groups.end());
+}
+
+void SurplusBlocks::mark_exported(uint32_t column_group) {
+  const uint32_t group = column_group % ColumnGroupSet().size();
+  if (std::erase(other_groups_, group) != 0) exported_groups_.push_back(group);
+}
+
+void SurplusBlocks::retain_group(uint32_t column_group) {
+  if (column_group == kNoColumnGroup) return;
+  for (std::deque<uint32_t>* groups : {&exported_groups_, &other_groups_})
+    std::erase(*groups, column_group % ColumnGroupSet().size());
+}
+
 void BlockIndex::add_segment(const SegmentPointer& segment) {
   segments_.insert(segment);
   own_segment_count_ += segment->is_own ? 1 : 0;
@@ -122,6 +137,26 @@ SegmentPointer BlockIndex::select_victim(BlockUsage* usage) const {
   }
   if (!victim && usage != nullptr) usage->full_generation = generation_;
   return victim;
+}
+
+std::optional<BlockLocation> BlockIndex::select_surplus_block(BlockUsage& usage) const {
+  SurplusBlocks& surplus = usage.surplus;
+  if (surplus.exported_groups_.empty() && surplus.other_groups_.empty()) return std::nullopt;
+  for (auto stripe = usage.stripes.begin(); surplus.listed_stripes_.size() < usage.stripes.size(); ++stripe) {
+    if (!surplus.listed_stripes_.insert(*stripe).second || !stripes_.contains(*stripe)) continue;
+    for (const auto& [segment, entry] : stripes_.at(*stripe) | std::views::values) {
+      if (segment->is_own && entry.column_group != kNoColumnGroup)
+        surplus.blocks_[entry.column_group % ColumnGroupSet().size()].push_back(entry.id);
+    }
+  }
+  for (const std::deque<uint32_t>* groups : {&surplus.exported_groups_, &surplus.other_groups_}) {
+    for (const uint32_t group : *groups) {
+      for (std::vector<BlockId>& ids = surplus.blocks_[group]; !ids.empty(); ids.pop_back()) {
+        if (std::optional<BlockLocation> location = find_block(ids.back())) return location;
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 uint64_t BlockIndex::sum_evictable_bytes(uint64_t max_bytes) const {

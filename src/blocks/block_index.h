@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <cstdint>
+#include <deque>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -36,12 +37,31 @@ struct BlockLocation {
   TableEntry entry;
 };
 
+// The blocks of a job's stripes in the column groups that other members hold. They are evicted before any segment.
+class SurplusBlocks {
+ public:
+  // `column_groups` are in the order of eviction, and modulo the size of a ColumnGroupSet.
+  void set_groups(const std::vector<uint32_t>& column_groups);
+  // The holder has fetched the group, which is now evicted before those that it has not.
+  void mark_exported(uint32_t column_group);
+  void retain_group(uint32_t column_group);
+
+ private:
+  friend class BlockIndex;
+
+  std::deque<uint32_t> exported_groups_;
+  std::deque<uint32_t> other_groups_;
+  std::unordered_map<uint32_t, std::vector<BlockId>> blocks_;  // By column group, of listed_stripes_.
+  std::unordered_set<uint64_t> listed_stripes_;
+};
+
 // What one running job has used.
 struct BlockUsage {
   // A preparation may evict unused segments of its own stripes, such as those with earlier edges.
   bool is_preparation = false;
   std::unordered_set<uint64_t> stripes;
   std::unordered_set<SegmentPointer> segments;
+  SurplusBlocks surplus;
   std::optional<uint64_t> full_generation;  // When the job last found nothing to evict.
 };
 
@@ -84,6 +104,8 @@ class BlockIndex {
 
   // Returns null if there is none. `usage` is null for a request of the spill file.
   [[nodiscard]] SegmentPointer select_victim(BlockUsage* usage) const;
+  // Returns the next of the job's surplus blocks to evict.
+  [[nodiscard]] std::optional<BlockLocation> select_surplus_block(BlockUsage& usage) const;
   [[nodiscard]] uint64_t sum_evictable_bytes(uint64_t max_bytes) const;
 
   // Of the own segments.

@@ -136,6 +136,7 @@ BlockInsertion BlockStore::insert_block(BlockUsage& usage, const BlockKey& key, 
     return queued_write_bytes_ == 0 || queued_write_bytes_ + get_charged_size(entry.size) <= max_queue_bytes_;
   };
   std::unique_lock lock(mutex_);
+  usage.surplus.retain_group(key.column_group);
   if (find_and_use(usage, entry.id) || !accepts_block(content->size())) return {};
   const Clock::time_point start_time = Clock::now();
   const uint64_t written_bytes = statistics_.written_bytes;
@@ -335,8 +336,28 @@ void BlockStore::erase_block(const BlockKey& key) {
 void BlockStore::erase_location(const BlockLocation& location) {
   if (!index_.erase_block(location)) return;
   if (location.segment->block_count == 0 && location.segment->is_own) return remove_segment(location.segment);
-  std::ignore =
-      try_submit_change(*location.segment, [location] { erase_stored_block(location.segment->path, location.entry); });
+  const uint64_t size_bytes = pad_block_size(location.entry.size);
+  const auto erase_content = [this, location, size_bytes] {
+    erase_stored_block(location.segment->path, location.entry);
+    const std::lock_guard lock(mutex_);
+    queued_removal_bytes_ -= size_bytes;
+  };
+  if (try_submit_change(*location.segment, erase_content)) queued_removal_bytes_ += size_bytes;
+}
+
+void BlockStore::set_surplus_groups(BlockUsage& usage, const std::vector<uint32_t>& column_groups) {
+  const std::lock_guard lock(mutex_);
+  usage.surplus.set_groups(column_groups);
+}
+
+void BlockStore::mark_exported(BlockUsage& usage, uint32_t column_group) {
+  const std::lock_guard lock(mutex_);
+  usage.surplus.mark_exported(column_group);
+}
+
+void BlockStore::retain_group(BlockUsage& usage, uint32_t column_group) {
+  const std::lock_guard lock(mutex_);
+  usage.surplus.retain_group(column_group);
 }
 
 void BlockStore::remove_segment(const SegmentPointer& segment) {
@@ -372,13 +393,22 @@ bool BlockStore::make_room(BlockUsage* usage, uint64_t size_bytes) {
     available_bytes = measure_available_bytes(directory);
   }
   while (compute_excess_bytes(size_bytes, available_bytes) != 0 || is_index_full()) {
-    if (!evict_segment(usage)) return false;
+    if (!evict_surplus_block(usage) && !evict_segment(usage)) return false;
   }
   return true;
 }
 
 bool BlockStore::is_index_full() const {
   return index_.estimate_memory_bytes() >= std::max(options_.memory_bytes / kMemoryDivisor, kMebibyte);
+}
+
+// A segment mixes column groups, so its blocks are erased singly.
+bool BlockStore::evict_surplus_block(BlockUsage* usage) {
+  const std::optional<BlockLocation> victim = usage != nullptr ? index_.select_surplus_block(*usage) : std::nullopt;
+  if (!victim) return false;
+  statistics_.evicted_bytes += victim->entry.size;
+  erase_location(*victim);
+  return true;
 }
 
 bool BlockStore::evict_segment(BlockUsage* usage) {
@@ -396,7 +426,7 @@ bool BlockStore::can_insert_block(BlockUsage& usage, uint64_t size_bytes) {
   const uint64_t excess_bytes =
       compute_excess_bytes(get_charged_size(size_bytes) + kSegmentOverheadBytes, available_bytes);
   return (!is_index_full() && excess_bytes <= cache_.get_disk_tier().get_table().sum_finished_bytes()) ||
-         index_.select_victim(&usage) != nullptr;
+         index_.select_surplus_block(usage) || index_.select_victim(&usage) != nullptr;
 }
 
 uint64_t BlockStore::get_used_bytes() const {

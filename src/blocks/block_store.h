@@ -76,6 +76,10 @@ class BlockStore final : private DiskSharer {
   // Returns whether reads of the block use the page cache.
   [[nodiscard]] bool is_block_buffered(const BlockKey& key) const;
   void erase_block(const BlockKey& key);
+  // See SurplusBlocks. A group of which the job inserts a block is no longer surplus.
+  void set_surplus_groups(BlockUsage& usage, const std::vector<uint32_t>& column_groups);
+  void mark_exported(BlockUsage& usage, uint32_t column_group);
+  void retain_group(BlockUsage& usage, uint32_t column_group);
   [[nodiscard]] bool can_insert_block(BlockUsage& usage, uint64_t size_bytes);
   // Returns once the writes and removals that are now queued have ended, or after `timeout`.
   void wait_for_writes(std::chrono::nanoseconds timeout);
@@ -137,6 +141,7 @@ class BlockStore final : private DiskSharer {
   [[nodiscard]] bool is_index_full() const;
   bool make_room(BlockUsage* usage, uint64_t size_bytes);
   OpenSegment* open_segment(size_t writer_index, const InputLabel& label, uint64_t size_bytes);
+  bool evict_surplus_block(BlockUsage* usage);
   bool evict_segment(BlockUsage* usage);
   void remove_segment(const SegmentPointer& segment);
   void erase_location(const BlockLocation& location);

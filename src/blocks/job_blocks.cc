@@ -140,6 +140,7 @@ void JobBlocks::configure_job(const BlockJobOptions& options) {
     job.label = create_input_label(options.input_paths);
     job.usage.is_preparation = options.is_preparation;
     job.has_other_holders = options.is_preparation && options.has_other_holders;
+    if (job.store != nullptr) job.store->set_surplus_groups(job.usage, options.surplus_groups);
     if (!options.archive_uri.empty()) open_archive(options.archive_uri);
   });
 }
@@ -219,6 +220,21 @@ void JobBlocks::erase_block(const BlockKey& key) {
   Implementation& job = *implementation_;
   job.cache.erase_entry(get_cache_key(key));
   if (job.store != nullptr) job.store->erase_block(key);
+}
+
+void JobBlocks::mark_exported(uint32_t column_group) {
+  Implementation& job = *implementation_;
+  if (job.store != nullptr) job.store->mark_exported(job.usage, column_group);
+}
+
+void JobBlocks::retain_group(uint32_t column_group) {
+  Implementation& job = *implementation_;
+  if (job.store != nullptr) job.store->retain_group(job.usage, column_group);
+}
+
+bool JobBlocks::can_store_block(uint64_t size_bytes) {
+  Implementation& job = *implementation_;
+  return job.store != nullptr && job.store->can_insert_block(job.usage, size_bytes);
 }
 
 bool JobBlocks::can_keep_block(uint64_t size_bytes) { return implementation_->can_keep_block(size_bytes); }

@@ -22,6 +22,8 @@ struct BlockJobOptions {
   std::string archive_uri;  // Missing blocks are fetched from there, unless it is empty.
   // Of a preparation: other members hold most blocks of this one's rows, so only record_blocks writes to the disk.
   bool has_other_holders = false;
+  // The column groups that other members hold, in the order in which this one's copies make room for the job's blocks.
+  std::vector<uint32_t> surplus_groups;
 };
 
 struct RecordedBlock {
@@ -69,6 +71,13 @@ class JobBlocks {
 
   void erase_block(const BlockKey& key);
 
+  // Another member has fetched blocks of the group. If it is surplus, it now makes room before the other groups.
+  void mark_exported(uint32_t column_group);
+  // The group is no longer surplus.
+  void retain_group(uint32_t column_group);
+
+  // Returns whether a new block of `size_bytes` would now be written to the store.
+  [[nodiscard]] bool can_store_block(uint64_t size_bytes);
   // Returns whether a new block of `size_bytes` would now be kept, in memory or on disk.
   [[nodiscard]] bool can_keep_block(uint64_t size_bytes);
 

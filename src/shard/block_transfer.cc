@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "blocks/job_blocks.h"
 #include "input/dataset.h"
 
 namespace exactsplit {
@@ -71,19 +72,24 @@ std::optional<Bytes> BlockTransfer::serve_blocks(RowRange shard, ByteView argume
     if (!builds_blocks && !source_.has_blocks(shard, **column)) return std::nullopt;
     columns.push_back(*column);
   }
-  const PlannedReads reads = source_.get_context().dataset->prefetch_reads(source_.list_reads(shard, columns));
-  return source_.export_blocks(shard, columns);
+  const JobContext& context = source_.get_context();
+  const PlannedReads reads = context.dataset->prefetch_reads(source_.list_reads(shard, columns));
+  Bytes blocks = source_.export_blocks(shard, columns);
+  if (!columns.empty()) context.blocks->mark_exported(context.dataset->get_column_group(columns.front()->name));
+  return blocks;
 }
 
 void BlockFetcher::send_request(RowRange shard, Request& request) const {
   const Dataset& dataset = *transfer_.source_.get_context().dataset;
   request.target = transfer_.select_target(shard, dataset.get_column_group(request.columns.front()->name));
+  if (origin_ == BlockOrigin::kOtherHolder && !request.target.column_group) return;
   request.reply = transfer_.exchange_.send_request(transfer_.method_, request.target,
                                                    transfer_.encode_argument(request.target, request.columns));
 }
 
 bool BlockFetcher::needs_blocks(RowRange shard) const {
-  return !shard.empty() && transfer_.needs_transfer(shard) && transfer_.source_.count_rows(shard) > 0;
+  return !shard.empty() && (origin_ == BlockOrigin::kOtherHolder || transfer_.needs_transfer(shard)) &&
+         transfer_.source_.count_rows(shard) > 0;
 }
 
 std::vector<BlockFetcher::Request> BlockFetcher::send_requests(RowRange shard) const {
@@ -114,6 +120,7 @@ void BlockFetcher::request_blocks(RowRange shard, RowRange next_shard) {
 void BlockFetcher::receive_blocks() {
   if (!needs_blocks(shard_)) return;
   receive_replies(std::exchange(requests_, {}));
+  if (origin_ == BlockOrigin::kOtherHolder) return;
   // A block that fails its checksum is erased.
   for (const ManifestColumn* column : columns_) transfer_.source_.prefetch_column(shard_, *column);
   for (const ManifestColumn* column : columns_) pins_.push_back(transfer_.source_.pin_blocks(shard_, *column));

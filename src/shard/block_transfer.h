@@ -45,11 +45,17 @@ class BlockTransfer {
   std::shared_ptr<void> registration_;
 };
 
+enum class BlockOrigin : uint8_t {
+  kAnyMember,    // For the shards that need a transfer.
+  kOtherHolder,  // For all shards. No member builds a block, and none that is present is read.
+};
+
 // Fetches the missing blocks of some columns for one shard after the other. Not thread-safe.
 class BlockFetcher {
  public:
   // The arguments must outlive the fetcher.
-  BlockFetcher(BlockTransfer& transfer, ColumnSpan columns) : transfer_(transfer), columns_(columns) {}
+  BlockFetcher(BlockTransfer& transfer, ColumnSpan columns, BlockOrigin origin = BlockOrigin::kAnyMember)
+      : transfer_(transfer), columns_(columns), origin_(origin) {}
 
   // Starts to fetch the missing blocks of both shards, if they need a transfer. `next_shard` may be empty.
   void request_blocks(RowRange shard, RowRange next_shard);
@@ -72,6 +78,7 @@ class BlockFetcher {
 
   BlockTransfer& transfer_;
   ColumnSpan columns_;
+  BlockOrigin origin_;
   RowRange shard_;
   std::vector<Request> requests_;
   RowRange next_shard_;

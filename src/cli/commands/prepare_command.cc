@@ -57,8 +57,9 @@ void prepare_blocks(const PrepareOptions& options) {
   JobRequest request{.kind = "prepare", .job = load_job_file(options.job_path)};
   const InputPaths input_paths = list_input_paths(options.cluster, {options.job_path}, request.job.at("input"));
   check_output_path(options.report_path, input_paths);
-  if (const nlohmann::json parameters = load_environment_parameters(); parameters.contains("row_group_width")) {
-    request.parameters["row_group_width"] = parameters["row_group_width"];
+  const nlohmann::json parameters = load_environment_parameters();
+  for (const char* key : {"row_group_width", "second_copy_percent"}) {
+    if (parameters.contains(key)) request.parameters[key] = parameters[key];
   }
   if (!options.output.empty()) {
     const std::string output =

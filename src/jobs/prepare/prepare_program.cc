@@ -15,14 +15,23 @@ namespace {
 
 constexpr double kCitedManifestProgress = 0.01;
 constexpr double kFrozenManifestProgress = 0.8;
+constexpr double kSecondCopyProgress = 0.95;
 
-// Returns the output, or "".
-std::string parse_parameters(const nlohmann::json& parameters) {
-  if (parameters.is_null()) return "";
+struct PrepareParameters {
+  std::string output;  // May be empty.
+  // Idle members take over the last tiles of a step, and copying all would double the time of a preparation.
+  uint64_t second_copy_percent = 20;
+};
+
+PrepareParameters parse_parameters(const nlohmann::json& parameters) {
+  PrepareParameters parsed;
+  if (parameters.is_null()) return parsed;
   const JsonField field(parameters, "parameters");
-  field.check_keys({"output", "row_group_width"});
-  const std::optional<JsonField> output = field.find_member("output");
-  return output ? parse_output(*output) : "";
+  field.check_keys({"output", "row_group_width", "second_copy_percent"});
+  if (const std::optional<JsonField> output = field.find_member("output")) parsed.output = parse_output(*output);
+  if (const std::optional<JsonField> percent = field.find_member("second_copy_percent"))
+    parsed.second_copy_percent = percent->get_integer(0, 100);
+  return parsed;
 }
 
 class PrepareProgram final : public StagedProgram {
@@ -36,6 +45,7 @@ class PrepareProgram final : public StagedProgram {
                        [this](const ResultEntries& decision) { freezing_.apply_decision(decision); });
     add_stage([this] { return create_block_step(); },
               [this](const ResultEntries& decision) { totals_ = read_prepare_decision(decision); });
+    add_stage([this] { return create_copy_step(); }, [](const ResultEntries& /*decision*/) {});
   }
 
   JobOutput build_output() override {
@@ -62,7 +72,7 @@ class PrepareProgram final : public StagedProgram {
   std::unique_ptr<Step> create_block_step() {
     if (context_.job->columns.empty()) return nullptr;
     const Manifest& manifest = freezing_.get_manifest();
-    if (const std::string output = parse_parameters(context_.parameters); !output.empty())
+    if (const std::string output = parse_parameters(context_.parameters).output; !output.empty())
       archive_uri_ =
           get_archive_uri(output, context_.job->manifest ? *context_.job->manifest : manifest.compute_digest());
     std::vector<std::string> stratum_texts;
@@ -71,7 +81,14 @@ class PrepareProgram final : public StagedProgram {
     }
     source_.set_stratum_texts(std::move(stratum_texts));
     return create_prepare_step(source_, manifest.select_columns(context_.job->columns), archive_uri_,
-                               {manifest_progress_, 1});
+                               {manifest_progress_, kSecondCopyProgress});
+  }
+
+  std::unique_ptr<Step> create_copy_step() {
+    if (context_.job->columns.empty()) return nullptr;
+    const double fraction = static_cast<double>(parse_parameters(context_.parameters).second_copy_percent) / 100;
+    return create_second_copy_step(source_, freezing_.get_manifest().select_columns(context_.job->columns), fraction,
+                                   {kSecondCopyProgress, 1});
   }
 
   const double manifest_progress_;

@@ -36,32 +36,24 @@ struct PrepareTile {
   TileLayout layout;
 };
 
-// Second copies come last, so they take only the room that is left.
-std::vector<PrepareTile> plan_prepare_tiles(const JobContext& context, ColumnSpan columns) {
+std::vector<PrepareTile> plan_prepare_tiles(const JobContext& context, ColumnSpan columns, bool is_second_copy) {
   std::map<uint32_t, std::vector<const ManifestColumn*>> groups;
   for (const ManifestColumn* column : columns)
     groups[context.dataset->get_column_group(column->name)].push_back(column);
   std::vector<PrepareTile> tiles;
-  for (const bool is_second_copy : {false, true}) {
-    if (is_second_copy && context.cluster.row_group_width == 1) break;
-    for (const auto& [group, group_columns] : groups) {
-      for (size_t index = 0; index < group_columns.size(); ++index) {
-        if (index % kMaxTileColumnCount == 0) {
-          tiles.push_back({.layout = {.group_index = static_cast<uint32_t>(tiles.size()),
-                                      .partial_bytes = kPartialBytes,
-                                      .is_stealable = false,
-                                      .column_group = group,
-                                      .is_second_copy = is_second_copy}});
-        }
-        tiles.back().columns.push_back(group_columns[index]);
+  for (const auto& [group, group_columns] : groups) {
+    for (size_t index = 0; index < group_columns.size(); ++index) {
+      if (index % kMaxTileColumnCount == 0) {
+        tiles.push_back({.layout = {.group_index = static_cast<uint32_t>(tiles.size()),
+                                    .partial_bytes = kPartialBytes,
+                                    .is_stealable = false,
+                                    .column_group = group,
+                                    .is_second_copy = is_second_copy}});
       }
+      tiles.back().columns.push_back(group_columns[index]);
     }
   }
   return tiles;
-}
-
-bool is_tile_skipped(const BinSource& source, const PrepareTile& tile) {
-  return tile.layout.is_second_copy && source.get_context().blocks->is_shared_with_later_workers();
 }
 
 void run_uploads(const std::string& uri, const Volume& volume, const std::vector<std::function<void()>>& uploads) {
@@ -70,6 +62,13 @@ void run_uploads(const std::string& uri, const Volume& volume, const std::vector
                       quote_text(volume.mount_point));
   }
   IoTaskRunner().run_parallel(uploads.size(), [&](size_t index) { uploads[index](); });
+}
+
+void store_column_sums(const BinSource& source, const ColumnSums* column_sums, RowRange shard,
+                       const PrepareTile& tile) {
+  const auto has_blocks = [&](const ManifestColumn* column) { return source.has_blocks(shard, *column); };
+  if (column_sums != nullptr && std::ranges::all_of(tile.columns, has_blocks))
+    std::ignore = column_sums->compute_sums(shard, tile.columns);
 }
 
 // Uploads one shard's blocks while the next is prepared.
@@ -88,7 +87,7 @@ class PrepareBuilder final : public PartialBuilder {
 
   std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) override {
     has_shards_ = true;
-    if (is_tile_skipped(source_, tile_)) return std::nullopt;
+    blocks_.retain_group(*tile_.layout.column_group);
     for (const ManifestColumn* column : tile_.columns) source_.prefetch_column(shard, *column);
     fetcher_.request_blocks(shard, next_shard);
     if (column_sums_ != nullptr) column_sums_->prefetch_anchors(shard, next_shard, tile_.columns);
@@ -110,9 +109,7 @@ class PrepareBuilder final : public PartialBuilder {
       if (block.key.column_group != kNoColumnGroup || tile_.layout.group_index == 0)
         counted_blocks_.push_back(std::move(block));
     }
-    const auto has_blocks = [&](const ManifestColumn* column) { return source_.has_blocks(shard, *column); };
-    if (column_sums_ != nullptr && std::ranges::all_of(tile_.columns, has_blocks))
-      std::ignore = column_sums_->compute_sums(shard, tile_.columns);
+    store_column_sums(source_, column_sums_, shard, tile_);
     return std::nullopt;
   }
 
@@ -178,11 +175,49 @@ class PrepareBuilder final : public PartialBuilder {
   std::future<void> uploads_;
 };
 
+// Copies a tile's blocks from their first holder, as far as that has them and this worker has room.
+class SecondCopyBuilder final : public PartialBuilder {
+ public:
+  // `column_sums` may be null.
+  SecondCopyBuilder(const BinSource& source, BlockTransfer& transfer, const ColumnSums* column_sums,
+                    const PrepareTile& tile)
+      : source_(source),
+        blocks_(*source.get_context().blocks),
+        tile_(tile),
+        fetcher_(transfer, tile.columns, BlockOrigin::kOtherHolder),
+        column_sums_(column_sums) {}
+
+  std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) override {
+    has_shards_ = true;
+    blocks_.retain_group(*tile_.layout.column_group);
+    if (blocks_.is_shared_with_later_workers() || !blocks_.can_store_block(shard.size())) return std::nullopt;
+    fetcher_.request_blocks(shard, next_shard);
+    JobBlocks::record_blocks(/*keeps_contents=*/false, [this] { fetcher_.receive_blocks(); });
+    store_column_sums(source_, column_sums_, shard, tile_);
+    return std::nullopt;
+  }
+
+  std::optional<Bytes> flush() override {
+    if (!std::exchange(has_shards_, false)) return std::nullopt;
+    blocks_.wait_for_writes();
+    return encode_totals({});
+  }
+
+ private:
+  const BinSource& source_;
+  JobBlocks& blocks_;
+  const PrepareTile& tile_;
+  BlockFetcher fetcher_;
+  const ColumnSums* column_sums_;
+  bool has_shards_ = false;
+};
+
 class PrepareStep final : public Step {
  public:
-  PrepareStep(const BinSource& source, ColumnSpan columns, std::string archive_uri, ProgressRange progress)
+  PrepareStep(const BinSource& source, ColumnSpan columns, std::vector<PrepareTile> tiles, std::string archive_uri,
+              ProgressRange progress)
       : source_(source),
-        tiles_(plan_prepare_tiles(source.get_context(), columns)),
+        tiles_(std::move(tiles)),
         archive_uri_(std::move(archive_uri)),
         archive_(archive_uri_.empty() ? nullptr : source.get_context().blocks->open_archive(archive_uri_)),
         progress_(progress),
@@ -193,7 +228,8 @@ class PrepareStep final : public Step {
   }
 
   [[nodiscard]] StepLayout get_layout() const override {
-    StepLayout layout{"blocks", {}, progress_.begin, progress_.end};
+    StepLayout layout{
+        tiles_.front().layout.is_second_copy ? "second copies" : "blocks", {}, progress_.begin, progress_.end};
     for (const PrepareTile& tile : tiles_) layout.tiles.push_back(tile.layout);
     return layout;
   }
@@ -206,12 +242,13 @@ class PrepareStep final : public Step {
 
   std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) override {
     const PrepareTile& tile = tiles_.at(task.tile_index);
-    return std::make_unique<PrepareBuilder>(source_, transfer_, column_sums_ ? &*column_sums_ : nullptr, tile,
-                                            tile.layout.is_second_copy ? nullptr : archive_.get(), archive_uri_);
+    const ColumnSums* column_sums = column_sums_ ? &*column_sums_ : nullptr;
+    if (tile.layout.is_second_copy) return std::make_unique<SecondCopyBuilder>(source_, transfer_, column_sums, tile);
+    return std::make_unique<PrepareBuilder>(source_, transfer_, column_sums, tile, archive_.get(), archive_uri_);
   }
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
-    if (is_tile_skipped(source_, tiles_.at(tile_index))) return {};
+    if (tiles_.at(tile_index).layout.is_second_copy) return {};
     return transfer_.list_reads(shard, tiles_.at(tile_index).columns);
   }
 
@@ -243,7 +280,18 @@ class PrepareStep final : public Step {
 
 std::unique_ptr<Step> create_prepare_step(const BinSource& source, const std::vector<const ManifestColumn*>& columns,
                                           const std::string& archive_uri, ProgressRange progress) {
-  return std::make_unique<PrepareStep>(source, columns, archive_uri, progress);
+  return std::make_unique<PrepareStep>(source, columns,
+                                       plan_prepare_tiles(source.get_context(), columns, /*is_second_copy=*/false),
+                                       archive_uri, progress);
+}
+
+std::unique_ptr<Step> create_second_copy_step(const BinSource& source,
+                                              const std::vector<const ManifestColumn*>& columns, double fraction,
+                                              ProgressRange progress) {
+  std::vector<PrepareTile> tiles = plan_prepare_tiles(source.get_context(), columns, /*is_second_copy=*/true);
+  tiles.erase(tiles.begin(), tiles.end() - static_cast<ptrdiff_t>(fraction * static_cast<double>(tiles.size())));
+  if (tiles.empty() || source.get_context().cluster.row_group_width == 1) return nullptr;
+  return std::make_unique<PrepareStep>(source, columns, std::move(tiles), "", progress);
 }
 
 PreparedTotals read_prepare_decision(const ResultEntries& decision) {

@@ -23,6 +23,12 @@ struct PreparedTotals {
 std::unique_ptr<Step> create_prepare_step(const BinSource& source, const std::vector<const ManifestColumn*>& columns,
                                           const std::string& archive_uri, ProgressRange progress);
 
+// Returns a step that copies the last `fraction` of the column groups from their holders to their second holders, or
+// null if there are none. It reads no block from the input.
+std::unique_ptr<Step> create_second_copy_step(const BinSource& source,
+                                              const std::vector<const ManifestColumn*>& columns, double fraction,
+                                              ProgressRange progress);
+
 PreparedTotals read_prepare_decision(const ResultEntries& decision);
 
 }  // namespace exactsplit

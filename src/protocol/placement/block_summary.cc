@@ -10,6 +10,7 @@ namespace {
 constexpr double kMinAreaFraction = 0.4;
 // A group belongs to a rectangle if it has this part of its rows.
 constexpr double kMinRowFraction = 0.75;
+constexpr double kMinFetchedRowFraction = 0.97;
 constexpr size_t kMaxRangeCount = 256;
 
 using RowCounts = std::array<double, kMaxColumnGroupCount>;
@@ -25,10 +26,10 @@ RowCounts count_rows(std::span<const StoredStripe> stripes) {
   return row_counts;
 }
 
-ColumnGroupSet select_groups(const RowCounts& row_counts, double row_count) {
+ColumnGroupSet select_groups(const RowCounts& row_counts, double min_row_count) {
   ColumnGroupSet groups;
   for (size_t group = 0; group < groups.size(); ++group) {
-    groups[group] = row_counts[group] > 0 && row_counts[group] >= kMinRowFraction * row_count;
+    groups[group] = row_counts[group] > 0 && row_counts[group] >= min_row_count;
   }
   return groups;
 }
@@ -38,10 +39,10 @@ ColumnGroupSet select_groups(const RowCounts& row_counts, double row_count) {
 ColumnGroupSet find_common_groups(std::span<const StoredStripe> stripes) {
   double row_count = 0;
   for (const StoredStripe& stripe : stripes) row_count += static_cast<double>(stripe.rows.size());
-  return select_groups(count_rows(stripes), row_count);
+  return select_groups(count_rows(stripes), kMinRowFraction * row_count);
 }
 
-wire::BlockSummary summarize_blocks(std::span<const StoredStripe> stripes) {
+wire::BlockSummary summarize_blocks(std::span<const StoredStripe> stripes, bool fetches_blocks) {
   const RowCounts row_counts = count_rows(stripes);
   RowCounts heights = row_counts;
   std::ranges::sort(heights, std::greater());
@@ -50,7 +51,8 @@ wire::BlockSummary summarize_blocks(std::span<const StoredStripe> stripes) {
   for (size_t index = 0; index < heights.size(); ++index) max_area = std::max(max_area, get_area(index));
   size_t last_index = 0;
   while (get_area(last_index) < kMinAreaFraction * max_area) ++last_index;
-  const ColumnGroupSet groups = select_groups(row_counts, heights[last_index]);
+  const ColumnGroupSet groups =
+      select_groups(row_counts, (fetches_blocks ? kMinFetchedRowFraction : kMinRowFraction) * heights[last_index]);
 
   RangeSet rows;
   for (const StoredStripe& stripe : stripes) {

@@ -16,7 +16,8 @@ struct StoredStripe {
 ColumnGroupSet find_common_groups(std::span<const StoredStripe> stripes);
 
 // Returns one rectangle of rows and column groups that `stripes` mostly fill. Of several large ones, such as those of a
-// row group and of an earlier plan by rows, it is the one with the most rows. Its size is bounded.
-wire::BlockSummary summarize_blocks(std::span<const StoredStripe> stripes);
+// row group and of an earlier plan by rows, it is the one with the most rows. Its size is bounded. If
+// `fetches_blocks`, the holder cannot build the missing ones, so a column group must be nearly complete.
+wire::BlockSummary summarize_blocks(std::span<const StoredStripe> stripes, bool fetches_blocks = false);
 
 }  // namespace exactsplit

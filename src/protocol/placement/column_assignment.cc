@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <ranges>
 #include <vector>
 
@@ -70,7 +71,8 @@ class ColumnDealer {
     std::vector<std::pair<size_t, std::vector<size_t>>> choices;
     for (size_t rank = 0; rank < groups_.size(); ++rank) {
       const size_t group = groups_[rank];
-      const size_t aligned = aligned_holders.empty() ? rank % holders_.size() : aligned_holders[group] - 1;
+      const bool has_aligned_holder = !aligned_holders.empty() && aligned_holders[group] != 0;
+      const size_t aligned = has_aligned_holder ? aligned_holders[group] - 1 : rank % holders_.size();
       std::vector<size_t> offsets;
       const auto previous =
           std::ranges::find_if(offsets_, [&](size_t offset) { return holders_[offset].previous_groups[group]; });
@@ -91,19 +93,35 @@ class ColumnDealer {
   }
 
   void add_cold_groups() {
+    std::vector<size_t> takers = offsets_;
+    std::erase_if(takers, [this](size_t offset) { return !holders_[offset].takes_cold_groups; });
+    if (takers.empty()) return;
     std::vector<size_t> unaligned_groups;
     for (size_t rank = 0; rank < groups_.size(); ++rank) {
       const size_t group = groups_[rank];
       if (std::ranges::any_of(offsets_, [&](size_t offset) { return is_warm(offset, group); })) continue;
-      if (const size_t offset = rank % holders_.size(); holders_[offset].speed > 0) {
+      if (const size_t offset = rank % holders_.size(); std::ranges::binary_search(takers, offset)) {
         add_group(offset, group);
       } else {
         unaligned_groups.push_back(group);
       }
     }
     for (const size_t group : unaligned_groups) {
-      add_group(std::ranges::min(offsets_, {}, [&](size_t offset) { return estimate_load(offset, group); }), group);
+      add_group(std::ranges::min(takers, {}, [&](size_t offset) { return estimate_load(offset, group); }), group);
     }
+  }
+
+  [[nodiscard]] double count_free_columns(size_t offset) const {
+    double count = holders_[offset].max_stored_column_count;
+    for (const size_t group : held_groups_[offset]) count -= get_size(group);
+    return count;
+  }
+
+  [[nodiscard]] bool may_move_group(size_t group, size_t donor, size_t offset) const {
+    if (is_warm(offset, group)) return true;
+    if (!holders_[offset].takes_cold_groups || (holders_[donor].keeps_warm_groups && is_warm(donor, group)))
+      return false;
+    return count_free_columns(offset) >= get_size(group) || count_free_columns(donor) < 0;
   }
 
   // Among equal moves it makes that of the last group, whose tiles a running step is least likely to have finished.
@@ -115,7 +133,7 @@ class ColumnDealer {
     std::optional<std::pair<size_t, size_t>> best_move;
     for (const size_t group : groups) {
       for (const size_t offset : offsets_) {
-        if (estimate_load(offset, group) >= best_load) continue;
+        if (estimate_load(offset, group) >= best_load || !may_move_group(group, donor, offset)) continue;
         best_load = estimate_load(offset, group);
         best_move = {offset, group};
       }
@@ -131,17 +149,20 @@ class ColumnDealer {
   // The groups of one holder have different second holders, which can all take over from it at once.
   [[nodiscard]] std::string select_second_holders(const std::string& first_holders) const {
     std::vector<double> column_counts(holders_.size());
-    for (const size_t group : groups_) column_counts[first_holders[group] - 1] += get_size(group);
+    std::vector<size_t> groups = groups_;
+    std::erase_if(groups, [&](size_t group) { return first_holders[group] == 0; });
+    for (const size_t group : groups) column_counts[first_holders[group] - 1] += get_size(group);
     std::vector<size_t> distances(holders_.size());  // From each holder to its latest second holder.
     std::string encoded;
-    for (const size_t group : groups_ | std::views::reverse) {
+    for (const size_t group : groups | std::views::reverse) {
       const size_t first = first_holders[group] - 1;
       std::optional<size_t> second;
       ++distances[first];
       for (size_t step = 0; step < holders_.size(); ++step) {
         const size_t offset = (first + 1 + (distances[first] + step) % (holders_.size() - 1)) % holders_.size();
         const ColumnHolder& holder = holders_[offset];
-        const bool has_room = column_counts[offset] + get_size(group) <= holder.max_column_count;
+        const bool has_room =
+            holder.takes_cold_groups && column_counts[offset] + get_size(group) <= holder.max_column_count;
         if (holder.speed > 0 && (holder.stored_groups[group] || (has_room && !second))) second = offset;
       }
       if (!second) continue;

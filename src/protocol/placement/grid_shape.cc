@@ -47,11 +47,18 @@ double estimate_time(const ShapeInput& input, WarmShape shape) {
   const double column_time = cell_count * std::lerp(kColdCellTime, kWarmCellTime, shape.cell_fraction) + table_time;
   const double request_time = estimate_request_time(input, shape, member_rows * column_count, group_count);
   if (shape.width == 1) return column_time + request_time;
+  // The column groups of local files that lack blocks are counted by rows, where each member sends a table.
+  const double row_fraction = input.job.has_local_input() ? 1 - shape.cell_fraction : 0;
   return column_time * std::ceil(group_count / shape.width) / group_count + request_time +
-         member_rows * (shape.width - 1) * kSharedRowTime + kExchangeTime * input.capacity.thread_count();
+         row_fraction * table_time * (1 - 1.0 / shape.width) + member_rows * (shape.width - 1) * kSharedRowTime +
+         kExchangeTime * input.capacity.thread_count();
 }
 
 }  // namespace
+
+bool may_fetch_blocks(const wire::JobSummary& job) {
+  return job.has_local_input() && (job.moves_blocks() || job.requested_row_group_width() != 0);
+}
 
 uint32_t compute_even_width(size_t member_count, uint32_t max_width) {
   const size_t group_count = (member_count + max_width - 1) / max_width;

@@ -18,6 +18,11 @@ struct WarmShape {
   double cell_fraction = 0;  // Of the job's cells.
 };
 
+// Returns whether members may take work whose blocks they neither have nor can build. Fetching a cell takes about 5
+// core-ns, six times as long as counting it, and without room it recurs in each step. So only a preparation does that,
+// or a job that requests a width.
+bool may_fetch_blocks(const wire::JobSummary& job);
+
 // Returns the width of the widest row group if `member_count` members form the fewest groups of at most `max_width`.
 uint32_t compute_even_width(size_t member_count, uint32_t max_width);
 

@@ -1,9 +1,11 @@
 #include "protocol/placement/holder_selection.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "protocol/placement/column_assignment.h"
+#include "protocol/placement/grid_shape.h"
 
 namespace exactsplit {
 namespace {
@@ -62,6 +64,18 @@ bool can_move_blocks(const PlanRequest& request, const Grid& grid) {
   return !has_failed_task || survivor_count < previous->get_member_count();
 }
 
+// A holder fetches the blocks of new rows once if it has room for them, and otherwise in each step.
+bool can_complete_blocks(const wire::JobSummary& job, const PlanCandidate& member, const RangeSet& rows,
+                         double room_columns) {
+  constexpr uint64_t kRowsPerMissingRow = 20;
+  const wire::BlockSummary& blocks = member.reply.blocks();
+  if (kRowsPerMissingRow * rows.compute_difference(decode_range_set(blocks.rows())).size() <= rows.size()) return true;
+  const ColumnGroupSet groups = decode_column_groups(blocks.column_groups());
+  for (size_t group = 0; group < job.column_groups().size(); ++group)
+    room_columns -= groups[group] ? static_cast<uint8_t>(job.column_groups()[group]) : 0;
+  return room_columns >= 0;
+}
+
 ColumnGroupSet find_previous_groups(const PlanRequest& request, const Grid& grid, const PlanCandidate& member) {
   ColumnGroupSet groups;
   const std::optional<Slot> slot =
@@ -85,18 +99,27 @@ void write_row_groups(const PlanRequest& request, const Grid& grid, wire::Plan& 
     for (Slot slot = first_slot; slot < first_slot + grid.width; ++slot) {
       const PlanCandidate* candidate = grid.slots[slot];
       const wire::Member& member = plan.slots(static_cast<int>(slot));
-      if (candidate == nullptr || member.is_slow()) continue;
-      const bool is_holder =
-          moves_blocks || rows.compute_difference(decode_range_set(candidate->reply.readable_rows())).empty();
+      if (candidate == nullptr) continue;
+      // A slow member that keeps its rows would need as long for those as for its column groups.
+      const bool keeps_rows = 2 * grid.width * list_rows(plan, {slot, slot + 1}).size() >= rows.size();
+      if (member.is_slow() && !(moves_blocks && keeps_rows)) continue;
+      const bool reads_rows = rows.compute_difference(decode_range_set(candidate->reply.readable_rows())).empty();
+      const bool is_holder = moves_blocks || reads_rows;
       holder_majority += is_holder ? 1 : -1;
       if (!is_holder) continue;
       const double room_bytes =
           request.job.keeps_blocks() ? static_cast<double>(candidate->reply.blocks().capacity_bytes()) : 0;
-      holders[slot - first_slot] = {.speed = member.weight() * speeds[slot],
-                                    .previous_groups = find_previous_groups(request, grid, *candidate),
-                                    .stored_groups = find_reported_column_groups(*candidate, rows),
-                                    .max_column_count = (1 - kSpareRoomFraction) * room_bytes / kBlockBytesPerCell /
-                                                        static_cast<double>(1 + rows.size())};
+      const double room_columns = room_bytes / kBlockBytesPerCell / static_cast<double>(1 + rows.size());
+      const bool takes_cold_groups = reads_rows || may_fetch_blocks(request.job);
+      const bool uses_blocks = takes_cold_groups || can_complete_blocks(request.job, *candidate, rows, room_columns);
+      holders[slot - first_slot] = {
+          .speed = member.weight() * speeds[slot],
+          .previous_groups = find_previous_groups(request, grid, *candidate),
+          .stored_groups = uses_blocks ? find_reported_column_groups(*candidate, rows) : ColumnGroupSet(),
+          .max_column_count = (1 - kSpareRoomFraction) * room_columns,
+          .max_stored_column_count = reads_rows ? HUGE_VAL : room_columns,
+          .takes_cold_groups = !member.is_slow() && takes_cold_groups,
+          .keeps_warm_groups = !reads_rows && (request.previous != nullptr || member.is_slow())};
     }
     wire::RowGroup& row_group = *plan.add_row_groups();
     if (holder_majority > 0 && !request.has_crashed_reader) {

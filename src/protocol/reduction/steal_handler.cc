@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/placement/grid_shape.h"
 #include "protocol/reduction/coverage.h"
 
 namespace exactsplit {
@@ -78,6 +79,8 @@ std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::Ste
   const bool reads_rows = !is_in_row_group || schedule_.links.get_plan().get_member(thief).reads_all_rows();
   const ColumnGroupSet stored_groups =
       is_in_row_group ? decode_column_groups(request.stored_column_groups()) : ColumnGroupSet();
+  const wire::JobSummary& job = schedule_.links.get_plan().get_content().job();
+  const bool takes_cold_tasks = reads_rows || !job.has_local_input() || may_fetch_blocks(job);
   const bool is_idle = request.min_lag_seconds() == 0;
   const Seconds row_duration = tasks_.estimate_row_duration();
   const Seconds thief_row_duration = request.seconds_per_row() != 0 ? request.seconds_per_row() : row_duration;
@@ -92,6 +95,8 @@ std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::Ste
     CountingTask part{task.position, task.rows.compute_intersection(rows)};
     const bool is_acceptable = is_idle ? !part.rows.empty() : part.rows == task.rows;
     if (!tasks_.is_stealable(task) || !is_acceptable || !(task.is_shared || reads_rows)) continue;
+    const std::optional<uint32_t> group = schedule_.tiles[task.position].layout.column_group;
+    if (!takes_cold_tasks && !(group && stored_groups[*group % kMaxColumnGroupCount])) continue;
     const double cost = tasks_.estimate_own_cost(part);
     const double thief_cost = tasks_.estimate_cost(part, stored_groups);
     if (thief_cost <= cost) {

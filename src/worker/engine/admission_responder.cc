@@ -96,7 +96,8 @@ void AdmissionResponder::answer_poll() {
         const RangeSet changed_rows = dataset->find_changed_rows(all_rows.compute_difference(rows));
         const Reply reply =
             create_reply(rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows, changed_rows,
-                         summarize_blocks(list_stored_stripes(block_store, *dataset, job, block_rows)));
+                         summarize_blocks(list_stored_stripes(block_store, *dataset, job, block_rows),
+                                          is_local && !job.moves_blocks()));
         return [this, reply, error = find_version_error(*dataset, assigned_rows.compute_difference(rows))](
                    Participant& participant) {
           error_handler_.get_policy().record_file_check(error);

@@ -7,6 +7,7 @@
 #include "input/inventory/inventory.h"
 #include "jobs/memory/memory_demand.h"
 #include "step/program_traits.h"
+#include "worker/engine/placement_summary.h"
 #include "worker/inventory/inventory_service.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/relay/object_relay.h"
@@ -62,7 +63,7 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
                                  : 0;
   const uint64_t prefaulted_bytes = plan.get_member_count() > 1 ? row_bytes * plan.count_rows(slot) : 0;
   blocks_.configure_job({job->input.paths, get_program_traits(record->kind).moves_blocks, record->archive_uri,
-                         content.initial_row_group_width() > 1});
+                         content.initial_row_group_width() > 1, list_surplus_groups(plan, slot)});
   ManifestLoader load_manifest;
   if (job->manifest) {
     reserve_manifest_memory(content.job());

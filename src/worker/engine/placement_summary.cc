@@ -60,6 +60,17 @@ std::shared_ptr<const std::vector<uint64_t>> list_stripe_bounds(const Dataset& d
   return std::make_shared<const std::vector<uint64_t>>(std::move(bounds));
 }
 
+std::vector<uint32_t> list_surplus_groups(const Plan& plan, Slot slot) {
+  const RowGroups& row_groups = plan.get_row_groups();
+  std::vector<uint32_t> groups;
+  for (uint32_t group = 0; group < plan.get_content().job().column_groups().size(); ++group) {
+    if (row_groups.find_holder(slot, group).value_or(slot) != slot) groups.push_back(group);
+  }
+  std::ranges::stable_partition(groups,
+                                [&](uint32_t group) { return row_groups.find_second_holder(slot, group) != slot; });
+  return groups;
+}
+
 std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Dataset& dataset,
                                               const wire::JobSummary& job, const RangeSet& rows) {
   const StripeMap& stripes = dataset.get_stripes();

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/core/plan.h"
 #include "protocol/placement/block_summary.h"
 
 // What a plan needs to know about a job's input to place it.
@@ -23,5 +24,8 @@ std::shared_ptr<const std::vector<uint64_t>> list_stripe_bounds(const Dataset& d
 // columns.
 std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Dataset& dataset,
                                               const wire::JobSummary& job, const RangeSet& rows);
+
+// Returns the column groups that other members hold for `slot`. Those of which it is the second holder come last.
+std::vector<uint32_t> list_surplus_groups(const Plan& plan, Slot slot);
 
 }  // namespace exactsplit

@@ -48,6 +48,76 @@ size_t count_held_groups(const Plan& plan, Incarnation worker, bool is_second_co
   return count;
 }
 
+// Each of 10 workers can read only its own rows.
+PlanRequest create_local_request(bool moves_blocks) {
+  PlanRequest request = create_request(10, 100 * kStripeRows, 2000);
+  request.job.set_has_local_input(true);
+  request.job.set_moves_blocks(moves_blocks);
+  for (uint64_t index = 0; index < 10; ++index) {
+    *request.candidates[index].reply.mutable_readable_rows() =
+        encode_range_set(RangeSet({index * 10 * kStripeRows, (index + 1) * 10 * kStripeRows}));
+  }
+  return request;
+}
+
+// Gives worker i the blocks of the column groups i, i + 10, ... below `group_count`.
+void report_blocks(PlanRequest& request, size_t group_count) {
+  for (size_t index = 0; index < 10; ++index) {
+    ColumnGroupSet groups;
+    for (size_t group = index; group < group_count; group += 10) groups.set(group);
+    *request.candidates[index].reply.mutable_blocks() = summarize_blocks({{{{0, request.job.row_count()}, groups}}});
+  }
+}
+
+TEST(PlacementTest, CountsLocalColumnGroupsWithoutBlocksByRows) {
+  PlanRequest request = create_local_request(/*moves_blocks=*/false);
+  report_blocks(request, 160);
+  request.candidates[3].reply.mutable_speed()->set_average(0.5);
+  const PlanPointer plan = build_plan(request).plan;
+  for (Incarnation worker = 1; worker <= 10; ++worker) EXPECT_EQ(count_held_groups(*plan, worker), 16);
+  for (uint32_t group = 160; group < 250; ++group) EXPECT_FALSE(plan->get_row_groups().find_holder(0, group));
+}
+
+TEST(PlacementTest, FetchesTheBlocksOfNewLocalRowsOnlyWithRoom) {
+  for (const bool has_room : {false, true}) {
+    PlanRequest request = create_local_request(/*moves_blocks=*/false);
+    report_blocks(request, 250);
+    for (PlanCandidate& candidate : request.candidates) {
+      wire::BlockSummary& blocks = *candidate.reply.mutable_blocks();
+      *blocks.mutable_rows() = encode_range_set(RangeSet({0, 80 * kStripeRows}));
+      blocks.set_capacity_bytes(request.job.row_count() * (has_room ? 300 : 230));
+    }
+    EXPECT_EQ(count_held_groups(*build_plan(request).plan, 1), has_room ? 25 : 0);
+  }
+}
+
+TEST(PlacementTest, KeepsLocalColumnGroupsAtASlowMember) {
+  for (const bool is_prepared : {false, true}) {
+    PlanRequest request = create_local_request(/*moves_blocks=*/!is_prepared);
+    if (is_prepared) report_blocks(request, 250);
+    request.previous = build_plan(request).plan;
+    for (PlanCandidate& candidate : request.candidates) {
+      const double speed = candidate.identity.incarnation == 4 ? 0.1 : 1;
+      candidate.reply.mutable_speed()->set_average(speed);
+      candidate.reply.mutable_speed()->set_latest(speed);
+      candidate.reply.mutable_speed()->set_recent_peak(speed);
+    }
+    request.candidates[3].reply.set_is_lagging(true);
+    const PlanPointer plan = build_plan(request).plan;
+    ASSERT_TRUE(plan->get_member(*plan->find_slot(4)).is_slow());
+    EXPECT_EQ(count_held_groups(*plan, 4), 25);
+    EXPECT_EQ(plan->get_content().row_groups(0).holders(), request.previous->get_content().row_groups(0).holders());
+  }
+}
+
+TEST(PlacementTest, ShufflesNoMoreToAFastMemberThanItCanKeep) {
+  PlanRequest request = create_local_request(/*moves_blocks=*/true);
+  for (PlanCandidate& candidate : request.candidates)
+    candidate.reply.mutable_blocks()->set_capacity_bytes(request.job.row_count() * 230 * 14 / 10);
+  request.candidates[0].reply.mutable_speed()->set_average(2);
+  EXPECT_EQ(count_held_groups(*build_plan(request).plan, 1), 28);
+}
+
 TEST(PlacementTest, ChoosesWideRowGroupsOnlyWhereTablesDominate) {
   EXPECT_GE(choose_width(600, 4'000'000'000, 2000), 10);
   EXPECT_GE(choose_width(100, 250'000'000, 2000), 10);

@@ -1,0 +1,108 @@
+"""A search by rows, `prepare` and another search, on workers with room for little more or less than one copy."""
+
+import json
+import shutil
+
+import pytest
+from deployment import Deployment
+from support.jobs import generate_job
+
+WORKER_COUNT = 4
+ROW_COUNT = WORKER_COUNT << 18
+FEATURE_COUNT = 94
+
+
+@pytest.fixture(scope="module")
+def job_path(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("input")
+    return generate_job(directory, ROW_COUNT, FEATURE_COUNT, "--files", WORKER_COUNT, "--model", "realistic")
+
+
+class RoomCluster:
+    def __init__(self, deployment, directory, job_path, is_local):
+        self.deployment = deployment
+        self.directories = [directory / f"worker{index}" for index in range(WORKER_COUNT)]
+        for worker_directory, path in zip(self.directories, sorted(job_path.parent.glob("data/*")), strict=True):
+            (worker_directory / "data").mkdir(parents=True)
+            shutil.copy(path, worker_directory / "data")
+        self.workers = []
+        self.restart_workers(1 << 30)
+        self.job = json.loads(job_path.read_text()) | {"tree": {"max_depth": 3}}
+        self.job["input"]["paths"] = ["local://data" if is_local else str(job_path.parent / "data")]
+        self.job["input"]["inventory"] = self.workers[0].request_document("/v1/inventories", {"job": self.job})[
+            "digest"
+        ]
+        self.job["manifest"] = self.run_job("freeze")[1]["manifest"]
+        self.job.pop("max_bins", None)
+        self.size_bytes = json.loads(self.run_job("prepare", row_group_width=1)[0])["size_bytes"]
+
+    def restart_workers(self, disk_limit):
+        assert all(worker.stop_process() == 0 for worker in self.workers)
+        self.workers = [
+            self.deployment.start_worker(
+                "--data-directory", directory, "--cache-directory", directory, "--disk-limit", str(disk_limit)
+            )
+            for directory in self.directories
+        ]
+
+    def limit_room(self, copy_count):
+        """Also empties the memory caches."""
+        self.restart_workers(int(copy_count * self.size_bytes / WORKER_COUNT))
+
+    def run_job(self, kind, **parameters):
+        """Returns the result, the outcome's details and the report."""
+        worker = self.workers[0]
+        path = worker.submit_job(self.job, kind=kind, parameters=parameters, worker_count=WORKER_COUNT)
+        result = worker.wait_for_result(path)
+        return result, worker.request_document(path)["details"], worker.request_document(path + "/report")
+
+    def shuffle_blocks(self, **parameters):
+        result, _, report = self.run_job("prepare", row_group_width=WORKER_COUNT, **parameters)
+        return json.loads(result), report
+
+
+@pytest.fixture
+def create_cluster(tmp_path, job_path):
+    """The workers have the blocks of their own rows."""
+    with Deployment(tmp_path) as deployment:
+        yield lambda is_local: RoomCluster(deployment, tmp_path, job_path, is_local)
+
+
+@pytest.mark.parametrize("is_local", [True, False])
+def test_held_blocks_displace_the_copies_of_own_rows(create_cluster, is_local):
+    cluster = create_cluster(is_local)
+    cluster.limit_room(1.15)
+    policy, _, _ = cluster.run_job("train", row_group_width=1)
+    summary, report = cluster.shuffle_blocks()
+    assert summary["unstored_bytes"] == 0
+    assert report["block_bytes_sent"] < 0.8 * cluster.size_bytes
+    cluster.limit_room(1.15)
+    other_policy, _, report = cluster.run_job("train")
+    assert other_policy == policy
+    assert report["block_bytes_sent"] == 0
+    assert report["input_bytes_read"] < 0.15 * cluster.size_bytes
+
+
+def test_search_sends_no_block_that_lacks_room(create_cluster):
+    cluster = create_cluster(is_local=True)
+    policy, _, _ = cluster.run_job("train", row_group_width=1)
+    cluster.limit_room(0.7)
+    summary, report = cluster.shuffle_blocks()
+    assert 0.25 < summary["unstored_bytes"] / cluster.size_bytes < 0.45
+    assert report["block_bytes_sent"] < 0.8 * cluster.size_bytes
+    cluster.limit_room(0.7)
+    other_policy, _, report = cluster.run_job("train")
+    assert other_policy == policy
+    assert report["block_bytes_sent"] == 0
+
+
+@pytest.mark.parametrize("is_local", [True, False])
+def test_second_copies_come_from_the_first(create_cluster, is_local):
+    cluster = create_cluster(is_local)
+    cluster.shuffle_blocks(second_copy_percent=0)
+    for percent, copied_fraction in [(25, 0.25), (100, 0.75)]:
+        _, report = cluster.shuffle_blocks(second_copy_percent=percent)
+        # A second holder has the blocks of its own rows.
+        expected_bytes = copied_fraction * cluster.size_bytes * (WORKER_COUNT - 1) / WORKER_COUNT
+        assert report["block_bytes_sent"] == pytest.approx(expected_bytes, rel=0.35)
+        assert report["input_bytes_read"] < 0.1 * cluster.size_bytes
