@@ -448,7 +448,7 @@ void BlockStore::evict_bytes(uint64_t size_bytes) {
   wait_for_writes(kStopTimeout);
 }
 
-ColumnGroupSet BlockStore::get_column_groups(ByteView stripe, ByteView group_sizes) const {
+ColumnGroupSet BlockStore::get_column_groups(ByteView stripe, ByteView group_sizes, bool needs_all_columns) const {
   const uint64_t stripe_hash = hash_key_part(stripe);
   const std::lock_guard lock(mutex_);
   const auto cached = cached_column_groups_.find(stripe_hash);
@@ -456,7 +456,7 @@ ColumnGroupSet BlockStore::get_column_groups(ByteView stripe, ByteView group_siz
   const std::vector<uint32_t> counts = index_.count_column_groups(stripe_hash);
   for (size_t group = 0; group < counts.size(); ++group) {
     const uint8_t size = group < group_sizes.size() ? group_sizes[group] : 0;
-    if (counts[group] != 0) groups[group] = 2 * counts[group] >= size;
+    if (counts[group] != 0) groups[group] = (needs_all_columns ? 1 : 2) * counts[group] >= size;
   }
   return groups;
 }

@@ -86,8 +86,9 @@ class BlockStore final : private DiskSharer {
 
   // Returns the groups of which the worker has any block with this BlockKey::stripe: on disk, or recently in memory. A
   // hint for placement, without I/O or any effect on eviction. A group on disk needs blocks for half of its columns,
-  // whose number is its byte of `group_sizes`.
-  [[nodiscard]] ColumnGroupSet get_column_groups(ByteView stripe, ByteView group_sizes = {}) const;
+  // whose number is its byte of `group_sizes`, or for all if `needs_all_columns`.
+  [[nodiscard]] ColumnGroupSet get_column_groups(ByteView stripe, ByteView group_sizes = {},
+                                                 bool needs_all_columns = false) const;
   [[nodiscard]] bool has_column_groups() const;  // Of any stripe.
   // Makes that include a block that may only be in memory.
   void record_cached_block(const BlockKey& key);

@@ -66,8 +66,10 @@ struct JobBlocks::Implementation {
     if (insertion.is_new) written_bytes += content->size();
   }
 
+  // A preparation uses each block once, and filling the memory costs page faults.
   SharedBuffer keep_block(const BlockKey& key, const SharedBuffer& content, BlockMemory memory) {
-    return memory == BlockMemory::kKeep ? cache.keep_buffer(get_cache_key(key), content) : content;
+    return memory == BlockMemory::kKeep && !usage.is_preparation ? cache.keep_buffer(get_cache_key(key), content)
+                                                                 : content;
   }
 
   // Also repeats a write that was omitted, or whose block was evicted.
@@ -165,9 +167,7 @@ SharedBuffer JobBlocks::insert_block(const BlockKey& key, Buffer content, BlockM
   if (job.worker_store != nullptr && !job.usage.is_preparation) job.worker_store->record_cached_block(key);
   SharedBuffer kept;
   if (job.is_persistent()) {
-    // Filling the memory costs page faults, and a temporary worker exits after its preparation.
-    kept = job.keep_block(key, std::make_shared<Buffer>(std::move(content)),
-                          job.store->is_temporary() ? BlockMemory::kBypass : memory);
+    kept = job.keep_block(key, std::make_shared<Buffer>(std::move(content)), memory);
     job.write_block(key, kept);
   } else {
     kept = job.cache.insert_buffer(get_cache_key(key), std::move(content),

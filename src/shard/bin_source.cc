@@ -79,6 +79,20 @@ RangeSet select_offsets(const RangeSet& values, Range range) {
   return offsets;
 }
 
+// Allocates the result once, since it has megabytes.
+Bytes encode_blocks(std::span<const SharedBuffer> blocks) {
+  size_t size_bytes = 0;
+  for (const SharedBuffer& block : blocks) size_bytes += sizeof(uint64_t) + block->size();
+  Bytes encoded;
+  encoded.reserve(size_bytes);
+  for (const SharedBuffer& block : blocks) {
+    ByteWriter size_writer;
+    size_writer.write_varint(block->size());
+    encoded.append(size_writer.take_bytes()).append(block->get_span<char>().data(), block->size());
+  }
+  return encoded;
+}
+
 RowRange join_rows(const ShardPieces& shard, Range indices) {
   return {shard.pieces[indices.begin].rows.begin, shard.pieces[indices.end - 1].rows.end};
 }
@@ -383,7 +397,7 @@ SharedBuffer BinSource::extract_block(const ShardPieces& shard, size_t index, co
 
 Bytes BinSource::export_blocks(RowRange shard, ColumnSpan columns) const {
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
-  ByteWriter writer;
+  std::vector<SharedBuffer> blocks;
   for (const ManifestColumn* column : columns) {
     const BlockColumn stored = describe_column(*column);
     std::map<RowRange, SharedBuffer> contents;
@@ -402,10 +416,9 @@ Bytes BinSource::export_blocks(RowRange shard, ColumnSpan columns) const {
           *pieces, *stored.column,
           {run, [](const Piece&) { return true; }, add_block, nullptr, /*may_skip_rows=*/context_.kind != "prepare"},
           {});
-    for (const auto& [rows, content] : contents)
-      writer.write_string({content->get_span<char>().data(), content->size()});
+    for (const auto& [rows, content] : contents) blocks.push_back(content);
   }
-  return writer.take_bytes();
+  return encode_blocks(blocks);
 }
 
 std::shared_ptr<void> BinSource::import_blocks(RowRange shard, ColumnSpan columns, ByteView encoded) const {

@@ -192,7 +192,11 @@ class SecondCopyBuilder final : public PartialBuilder {
     blocks_.retain_group(*tile_.layout.column_group);
     if (blocks_.is_shared_with_later_workers() || !blocks_.can_store_block(shard.size())) return std::nullopt;
     fetcher_.request_blocks(shard, next_shard);
-    JobBlocks::record_blocks(/*keeps_contents=*/false, [this] { fetcher_.receive_blocks(); });
+    JobBlocks::record_blocks(/*keeps_contents=*/false, [&] {
+      fetcher_.receive_blocks();
+      // This also writes those that are only in memory.
+      for (const ManifestColumn* column : tile_.columns) std::ignore = source_.has_blocks(shard, *column);
+    });
     store_column_sums(source_, column_sums_, shard, tile_);
     return std::nullopt;
   }

@@ -22,6 +22,10 @@ struct WarmShape {
 // core-ns, six times as long as counting it, and without room it recurs in each step. So only a preparation does that,
 // or a job that requests a width.
 bool may_fetch_blocks(const wire::JobSummary& job);
+// Returns whether a holder must already have all blocks of a column group.
+inline bool needs_complete_blocks(const wire::JobSummary& job) {
+  return job.has_local_input() && !may_fetch_blocks(job);
+}
 
 // Returns the width of the widest row group if `member_count` members form the fewest groups of at most `max_width`.
 uint32_t compute_even_width(size_t member_count, uint32_t max_width);

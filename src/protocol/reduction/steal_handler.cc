@@ -80,7 +80,7 @@ std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::Ste
   const ColumnGroupSet stored_groups =
       is_in_row_group ? decode_column_groups(request.stored_column_groups()) : ColumnGroupSet();
   const wire::JobSummary& job = schedule_.links.get_plan().get_content().job();
-  const bool takes_cold_tasks = reads_rows || !job.has_local_input() || may_fetch_blocks(job);
+  const bool takes_cold_tasks = reads_rows || !needs_complete_blocks(job);
   const bool is_idle = request.min_lag_seconds() == 0;
   const Seconds row_duration = tasks_.estimate_row_duration();
   const Seconds thief_row_duration = request.seconds_per_row() != 0 ? request.seconds_per_row() : row_duration;

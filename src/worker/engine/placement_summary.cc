@@ -7,6 +7,7 @@
 #include "input/inventory/inventory.h"
 #include "input/stripe_map.h"
 #include "model/job.h"
+#include "protocol/placement/grid_shape.h"
 #include "step/placement_parameters.h"
 #include "step/program_traits.h"
 #include "store/request_quota.h"
@@ -78,7 +79,7 @@ std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Da
   for (const RowRange range : rows.get_ranges()) {
     for (const RowRange piece : stripes.split_rows(range)) {
       stored.push_back({piece, blocks.get_column_groups(dataset.identify_rows(stripes.find_stripe(piece.begin))->digest,
-                                                        job.column_groups())});
+                                                        job.column_groups(), needs_complete_blocks(job))});
     }
   }
   return stored;
