@@ -345,6 +345,11 @@ void BlockStore::erase_location(const BlockLocation& location) {
   if (try_submit_change(*location.segment, erase_content)) queued_removal_bytes_ += size_bytes;
 }
 
+void BlockStore::announce_stripe(BlockUsage& usage, ByteView stripe) {
+  const std::lock_guard lock(mutex_);
+  usage.stripes.insert(hash_key_part(stripe));
+}
+
 void BlockStore::set_surplus_groups(BlockUsage& usage, const std::vector<uint32_t>& column_groups) {
   const std::lock_guard lock(mutex_);
   usage.surplus.set_groups(column_groups);

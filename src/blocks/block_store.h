@@ -76,6 +76,8 @@ class BlockStore final : private DiskSharer {
   // Returns whether reads of the block use the page cache.
   [[nodiscard]] bool is_block_buffered(const BlockKey& key) const;
   void erase_block(const BlockKey& key);
+  // Protects the segments with this BlockKey::stripe as if the job had asked for one of its blocks.
+  void announce_stripe(BlockUsage& usage, ByteView stripe);
   // See SurplusBlocks. A group of which the job inserts a block is no longer surplus.
   void set_surplus_groups(BlockUsage& usage, const std::vector<uint32_t>& column_groups);
   void mark_exported(BlockUsage& usage, uint32_t column_group);

@@ -222,6 +222,11 @@ void JobBlocks::erase_block(const BlockKey& key) {
   if (job.store != nullptr) job.store->erase_block(key);
 }
 
+void JobBlocks::announce_stripe(const std::string& stripe) {
+  Implementation& job = *implementation_;
+  if (job.store != nullptr) job.store->announce_stripe(job.usage, stripe);
+}
+
 void JobBlocks::mark_exported(uint32_t column_group) {
   Implementation& job = *implementation_;
   if (job.store != nullptr) job.store->mark_exported(job.usage, column_group);

@@ -71,6 +71,8 @@ class JobBlocks {
 
   void erase_block(const BlockKey& key);
 
+  // The job will read blocks with this BlockKey::stripe, so its earlier writes must not evict them.
+  void announce_stripe(const std::string& stripe);
   // Another member has fetched blocks of the group. If it is surplus, it now makes room before the other groups.
   void mark_exported(uint32_t column_group);
   // The group is no longer surplus.

@@ -73,6 +73,7 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
   // A member that relays the manifest needs its cores for that.
   if (!job->manifest || plan.get_topology().get_decision_links(slot).children.empty()) prefault_pages(prefaulted_bytes);
   const std::shared_ptr<Dataset> dataset = dataset_loader_.load_dataset(content.job().inventory_digest(), upstream);
+  announce_held_stripes(plan, slot, *dataset, blocks_);
   wire::JobSummary summary = content.job();
   summary.set_file_list_bytes(dataset_loader_.mark_in_use(*dataset));
   definition_.release_queue_charge();

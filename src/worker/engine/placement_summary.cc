@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "blocks/block_store.h"
+#include "blocks/job_blocks.h"
 #include "input/dataset.h"
 #include "input/inventory/inventory.h"
 #include "input/stripe_map.h"
@@ -70,6 +71,16 @@ std::vector<uint32_t> list_surplus_groups(const Plan& plan, Slot slot) {
   std::ranges::stable_partition(groups,
                                 [&](uint32_t group) { return row_groups.find_second_holder(slot, group) != slot; });
   return groups;
+}
+
+void announce_held_stripes(const Plan& plan, Slot slot, const Dataset& dataset, JobBlocks& blocks) {
+  if (plan.get_row_groups().get_width() == 1) return;
+  const StripeMap& stripes = dataset.get_stripes();
+  const RangeSet rows = plan.list_row_group_rows(slot);
+  for (const RowRange range : rows.get_ranges()) {
+    for (const RowRange piece : stripes.split_rows(range))
+      blocks.announce_stripe(dataset.identify_rows(stripes.find_stripe(piece.begin))->digest);
+  }
 }
 
 std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Dataset& dataset,

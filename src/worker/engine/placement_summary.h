@@ -10,6 +10,7 @@
 namespace exactsplit {
 
 class BlockStore;
+class JobBlocks;
 class Dataset;
 struct Job;
 struct JobRecord;
@@ -27,5 +28,8 @@ std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Da
 
 // Returns the column groups that other members hold for `slot`. Those of which it is the second holder come last.
 std::vector<uint32_t> list_surplus_groups(const Plan& plan, Slot slot);
+
+// Protects the blocks of the row group of `slot` from eviction, unless the plan is by rows.
+void announce_held_stripes(const Plan& plan, Slot slot, const Dataset& dataset, JobBlocks& blocks);
 
 }  // namespace exactsplit
