@@ -1,12 +1,11 @@
 #include "blocks/job_blocks.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <cstring>
 #include <mutex>
+#include <string>
 
 #include "blocks/block_archive.h"
 #include "blocks/block_store.h"
@@ -43,7 +42,12 @@ void record_block(const BlockKey& key, uint64_t size_bytes, const SharedBuffer& 
 }
 
 CacheKey get_cache_key(const BlockKey& key) {
-  return {fmt::format("{}{}/{}{}", kBlockCachePrefix, key.stripe.size(), key.stripe, key.column)};
+  constexpr size_t kMaxPrefixSize = 32;
+  CacheKey cache_key;
+  cache_key.name.reserve(kMaxPrefixSize + key.stripe.size() + key.column.size());
+  cache_key.name.append(kBlockCachePrefix).append(std::to_string(key.stripe.size())).append("/");
+  cache_key.name.append(key.stripe).append(key.column);
+  return cache_key;
 }
 
 }  // namespace

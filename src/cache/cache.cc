@@ -455,7 +455,7 @@ std::shared_ptr<void> JobCache::find_or_create_untyped(const CacheKey& key,
 }
 
 std::string JobCache::qualify_key(const CacheKey& key) const {
-  return fmt::format("{}/{}", key.scope == CacheScope::kJob ? job_number_ : 0, key.name);
+  return key.scope == CacheScope::kJob ? fmt::format("{}/{}", job_number_, key.name) : "0/" + key.name;
 }
 
 }  // namespace exactsplit

@@ -27,7 +27,8 @@ class DiskSharer {
 };
 
 // The buffers that are spilled to disk. Queued writes and prefetched buffers each occupy at most 1/32 of
-// options.memory_bytes, or one buffer. Thread-safe.
+// options.memory_bytes, or one buffer. Adjacent buffers that wait for an I/O thread share one system call.
+// Thread-safe.
 class DiskTier {
  public:
   // `page_pool` must outlive the tier.
@@ -53,19 +54,27 @@ class DiskTier {
 
  private:
   class SpilledBuffer;
+  struct Transfer;
+  using TransferPointer = std::shared_ptr<Transfer>;
   struct Prefetch {
     std::weak_ptr<SpilledBuffer> source;
-    uint64_t size_bytes = 0;
+    SharedBuffer content;  // Not verified.
     std::chrono::steady_clock::time_point expiry_time;
-    std::future<SharedBuffer> result;
+    std::shared_future<bool> is_read;
   };
 
   // Returns the new entry, whose content is not yet written, or null.
   std::shared_ptr<SpilledBuffer> insert_entry(uint64_t job_number, const std::string& key, const SharedBuffer& buffer);
   // Limits the table to the space that the file system has. Returns false if spilling is disabled.
   bool update_capacity();
-  std::future<SharedBuffer> take_prefetch(const std::shared_ptr<SpilledBuffer>& source);
-  std::list<Prefetch>::iterator find_prefetch(const std::shared_ptr<SpilledBuffer>& source);
+  // Appends `buffer` to `last_transfer`, or replaces that by a new one, which an I/O thread passes to `run_transfer`.
+  // Returns false if no thread can start. Requires mutex_.
+  bool queue_transfer(TransferPointer& last_transfer, Range extent, const SharedBuffer& buffer,
+                      void (DiskTier::*run_transfer)(Transfer&));
+  void run_write(Transfer& transfer);
+  void run_read(Transfer& transfer);
+  // Requires mutex_.
+  Prefetch take_prefetch(std::list<Prefetch>::iterator position);
 
   const uint64_t max_disk_bytes_;
   const uint64_t max_queue_bytes_;
@@ -76,7 +85,10 @@ class DiskTier {
   std::mutex mutex_;
   std::condition_variable write_finished_;
   uint64_t queued_write_bytes_ = 0;
+  uint64_t prefetched_bytes_ = 0;
   std::list<Prefetch> prefetches_;  // Newest first.
+  TransferPointer last_write_;      // Null once it has started.
+  TransferPointer last_read_;       // Null once it has started.
   IoThreadPool io_threads_;
 };
 

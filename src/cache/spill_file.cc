@@ -52,17 +52,18 @@ std::optional<Range> SpillFile::allocate_extent(uint64_t size) {
 }
 
 void SpillFile::free_extent(Range extent) {
+  if (is_closing_) return;
   fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, extent.begin, extent.size());
   const std::lock_guard lock(mutex_);
   free_extents_.add_extent(extent);
 }
 
-bool SpillFile::write_extent(Range extent, const std::byte* data) const {
-  return std::cmp_equal(pwrite(descriptor_, data, extent.size(), extent.begin), extent.size());
+bool SpillFile::write_extent(Range extent, std::span<const iovec> parts) const {
+  return std::cmp_equal(pwritev(descriptor_, parts.data(), parts.size(), extent.begin), extent.size());
 }
 
-bool SpillFile::read_extent(Range extent, std::byte* data) const {
-  return std::cmp_equal(pread(descriptor_, data, extent.size(), extent.begin), extent.size());
+bool SpillFile::read_extent(Range extent, std::span<const iovec> parts) const {
+  return std::cmp_equal(preadv(descriptor_, parts.data(), parts.size(), extent.begin), extent.size());
 }
 
 bool SpillFile::open_file() {

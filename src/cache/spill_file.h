@@ -1,8 +1,12 @@
 #pragma once
 
+#include <sys/uio.h>
+
+#include <atomic>
 #include <filesystem>
 #include <mutex>
 #include <optional>
+#include <span>
 
 #include "cache/free_extent_set.h"
 
@@ -25,12 +29,14 @@ class SpillFile {
 
   [[nodiscard]] std::optional<Range> allocate_extent(uint64_t size);
 
-  // Also returns the extent's blocks to the file system.
+  // Also returns the extent's blocks to the file system, until start_closing.
   void free_extent(Range extent);
+  // Leaves all blocks to the destructor, which frees them much faster than one call for each extent.
+  void start_closing() { is_closing_ = true; }
 
-  // Return whether all of `extent` was transferred.
-  [[nodiscard]] bool write_extent(Range extent, const std::byte* data) const;
-  [[nodiscard]] bool read_extent(Range extent, std::byte* data) const;
+  // Return whether all of `extent` was transferred. The sizes of the at most IOV_MAX `parts` sum to its size.
+  [[nodiscard]] bool write_extent(Range extent, std::span<const iovec> parts) const;
+  [[nodiscard]] bool read_extent(Range extent, std::span<const iovec> parts) const;
 
  private:
   bool open_file();
@@ -39,6 +45,7 @@ class SpillFile {
   std::mutex mutex_;
   int descriptor_ = -1;
   bool has_logged_failure_ = false;
+  std::atomic<bool> is_closing_ = false;
   FreeExtentSet free_extents_;
 };
 
