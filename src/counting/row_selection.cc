@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
 #include <utility>
 
 #include "counting/pending_prefetch.h"
@@ -19,33 +18,34 @@ HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace {
 
+// Returns the 64 bits from `row` on. Those past the end of `mask` are arbitrary.
+HWY_INLINE uint64_t load_mask_bits(std::span<const uint64_t> mask, size_t row) {
+  const uint64_t next_word = mask[std::min(row / 64 + 1, mask.size() - 1)];
+  return mask[row / 64] >> row % 64 | next_word << 1 << (63 - row % 64);
+}
+
 template <typename Value>
-size_t compress_values(const uint8_t* mask, size_t first_row, std::span<const Value> values, Value* output) {
+size_t compress_values(std::span<const uint64_t> mask, size_t first_row, std::span<const Value> values, Value* output) {
   constexpr size_t kGroupSize = 64;
   const CompressTag<Value> tag;
   constexpr size_t kLaneCount = hn::MaxLanes(CompressTag<Value>());
-  using MaskWord = hwy::UnsignedFromSize<hwy::DivCeil(kLaneCount, size_t{8})>;
   Value* end = output;
-  size_t index = 0;
-  const auto compress_until = [&](size_t end_index) {
-    for (; index < end_index; ++index) {
-      *end = values[index];
-      end += mask[(first_row + index) / 8] >> (first_row + index) % 8 & 1;
-    }
+  const auto append_lanes = [&](auto vector, uint64_t bits) HWY_ATTR {
+    bits &= (uint64_t{1} << kLaneCount) - 1;
+    hn::StoreU(compress_lanes(tag, vector, bits), tag, end);
+    end += hwy::PopCount(bits);
   };
-  compress_until(std::min(values.size(), -first_row % 8));
-  for (const uint8_t* bytes = mask + (first_row + index) / 8; index + kGroupSize <= values.size();
-       index += kGroupSize, bytes += kGroupSize / 8) {
+  size_t index = 0;
+  for (; index + kGroupSize <= values.size(); index += kGroupSize) {
+    const uint64_t bits = load_mask_bits(mask, first_row + index);
     HWY_UNROLL(16)
-    for (size_t lane = 0; lane < kGroupSize; lane += kLaneCount) {
-      MaskWord word = 0;
-      std::memcpy(&word, bytes + lane / 8, sizeof(word));
-      const uint64_t bits = word >> lane % 8 & ((uint64_t{1} << kLaneCount) - 1);
-      hn::StoreU(compress_lanes(tag, hn::LoadU(tag, &values[index + lane]), bits), tag, end);
-      end += hwy::PopCount(bits);
-    }
+    for (size_t lane = 0; lane < kGroupSize; lane += kLaneCount)
+      append_lanes(hn::LoadU(tag, &values[index + lane]), bits >> lane);
   }
-  compress_until(values.size());
+  if (index == values.size()) return end - output;
+  uint64_t bits = load_mask_bits(mask, first_row + index) & ((uint64_t{1} << (values.size() - index)) - 1);
+  for (; index < values.size(); index += kLaneCount, bits >>= kLaneCount)
+    append_lanes(hn::LoadN(tag, &values[index], values.size() - index), bits);
   return end - output;
 }
 
@@ -109,8 +109,7 @@ std::span<const Value> RowSelection::select_values(size_t first_row, std::span<c
                                                    Value* buffer) const {
   if (selected_count_ == row_count_) return values;
   HWY_EXPORT_T(kCompressValues, compress_values<Value>);
-  const auto* mask = reinterpret_cast<const uint8_t*>(mask_.data());
-  return {buffer, HWY_DYNAMIC_DISPATCH_T(kCompressValues)(mask, first_row, values, buffer)};
+  return {buffer, HWY_DYNAMIC_DISPATCH_T(kCompressValues)(mask_, first_row, values, buffer)};
 }
 
 template std::span<const uint16_t> RowSelection::select_values(size_t, std::span<const uint16_t>, uint16_t*) const;
