@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <map>
+#include <numeric>
 #include <ranges>
+#include <tuple>
 
 #include "common/even_runs.h"
 #include "input/dataset.h"
@@ -37,6 +39,11 @@ struct NodeSetBatch {
   NodeSetSize size;
 };
 
+bool may_exceed_cache(const TilePlanInput& input, ColumnSpan columns) {
+  const uint64_t worker_row_count = input.input_row_count / input.cluster.worker_count;
+  return worker_row_count * columns.size() * sizeof(uint16_t) > input.cluster.cache_bytes;
+}
+
 TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
   const uint64_t column_count = columns.size();
   const ClusterShape& cluster = input.cluster;
@@ -55,8 +62,7 @@ TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
   const uint64_t partial_bytes =
       std::clamp(worker_row_count / kRowsPerPartialByte, min_partial_bytes, max_partial_bytes);
   // Each batch of nodes reads a column again, and from disk if the bins exceed the cache.
-  const bool bins_exceed_cache = worker_row_count * column_count * sizeof(uint16_t) > cluster.cache_bytes;
-  const uint64_t max_batch_bytes = bins_exceed_cache ? max_partial_bytes : cluster.credit_bytes / 16;
+  const uint64_t max_batch_bytes = may_exceed_cache(input, columns) ? max_partial_bytes : cluster.credit_bytes / 16;
   // Few bins are scored so quickly that they need not be spread over all owners.
   const bool has_few_bins = std::ranges::all_of(
       columns, [](const ManifestColumn* column) { return column->edges.size() < HistogramShape::kStrideMultiple; });
@@ -127,12 +133,23 @@ std::vector<OwnerGroup> list_owner_groups(const TilePlanInput& input, ColumnSpan
   return groups;
 }
 
+// Fibonacci hashing: in the order of the results, any range of indices is spread evenly among the others. The memory
+// has the blocks of the columns that were read first, so in that order the disk reads the other blocks while threads
+// count those (journal/first-search.md).
+uint32_t spread_index(uint32_t index) { return index * 0x9E3779B9; }
+
 // The tiles of a group go to one merger. Alternating between groups makes a credit window use many peers' links at
 // once.
-void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_count) {
+void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_count, bool is_spread) {
   constexpr uint32_t kInterleavedGroupCount = 32;
-  std::ranges::stable_sort(tiles, {}, [group_column_count](const HistogramTile& tile) {
-    return std::pair(tile.layout.group_index / kInterleavedGroupCount, tile.columns.begin % group_column_count);
+  std::vector<uint32_t> group_indices(tiles.empty() ? 0 : tiles.back().layout.group_index + 1);
+  std::iota(group_indices.begin(), group_indices.end(), 0);
+  if (is_spread) std::ranges::sort(group_indices, {}, spread_index);
+  std::vector<uint32_t> ranks(group_indices.size());
+  for (uint32_t rank = 0; rank < ranks.size(); ++rank) ranks[group_indices[rank]] = rank;
+  std::ranges::stable_sort(tiles, {}, [&](const HistogramTile& tile) {
+    const uint32_t rank = ranks[tile.layout.group_index];
+    return std::tuple(rank / kInterleavedGroupCount, tile.columns.begin % group_column_count, rank);
   });
 }
 
@@ -145,13 +162,14 @@ void interleave_runs(std::vector<HistogramTile>& tiles, uint32_t width) {
 }
 
 // Consecutive column groups have different holders. Alternating between them gives tiles that run at the same time
-// nearby indices, and keeps each holder's columns in order.
-void interleave_holders(std::vector<HistogramTile>& tiles, uint32_t width) {
+// nearby indices, and keeps each holder's columns in order unless `is_spread`.
+void interleave_holders(std::vector<HistogramTile>& tiles, uint32_t width, bool is_spread) {
   std::map<std::optional<uint32_t>, std::pair<size_t, size_t>> next_keys;  // The round, and the index in the group.
   std::multimap<std::pair<size_t, size_t>, HistogramTile> ordered_tiles;
   for (const HistogramTile& tile : tiles) {
     auto& key = next_keys.try_emplace(tile.layout.column_group, next_keys.size() / width, 0).first->second;
-    ordered_tiles.emplace(key, tile);
+    ordered_tiles.emplace(
+        is_spread ? std::pair<size_t, size_t>(spread_index(key.first + key.second * tiles.size()), 0) : key, tile);
     ++key.second;
   }
   std::ranges::copy(ordered_tiles | std::views::values, tiles.begin());
@@ -200,14 +218,15 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan col
   }
   if (input.cluster.row_group_width > 1 && input.has_adjacent_groups)
     interleave_runs(tiles, input.cluster.row_group_width);
-  if (input.cluster.row_group_width > 1) interleave_holders(tiles, input.cluster.row_group_width);
+  const bool is_spread = !input.keeps_column_order && may_exceed_cache(input, columns);
+  if (input.cluster.row_group_width > 1) interleave_holders(tiles, input.cluster.row_group_width, is_spread);
   // With few columns, all members would otherwise wait for one that merges and scores several tiles.
   if (!input.has_fixed_owners && tiles.size() <= input.cluster.worker_count) {
     for (uint32_t index = 0; index < tiles.size(); ++index) tiles[index].layout.group_index = index;
     return tiles;
   }
   if (!input.keeps_column_order && input.cluster.row_group_width == 1)
-    interleave_groups(tiles, limits.group_column_count);
+    interleave_groups(tiles, limits.group_column_count, is_spread);
   return tiles;
 }
 
