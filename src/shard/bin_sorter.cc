@@ -118,13 +118,25 @@ void BinSorter::add_numbers(size_t first_row, NumericBatch batch, const NumericB
     }
     const size_t first_offset = first_row % RowOrder::kWindowRowCount;
     alignas(64) std::array<Value, kMaxBatchRows> selected_values;
-    for (Cursor& cursor : cursors_[first_row / RowOrder::kWindowRowCount]) {
-      const auto [offsets, output] = cursor;
+    const std::span<Cursor> cursors = cursors_[first_row / RowOrder::kWindowRowCount];
+    std::array<uint16_t, UINT8_MAX + 1> counts;  // A window has at most one run for each key.
+    Value* end = selected_values.data();
+    for (size_t index = 0; index < cursors.size(); ++index) {
+      const std::span<const uint16_t> offsets = cursors[index].offsets;
       size_t count = 0;
       for (; count < offsets.size() && offsets[count] - first_offset < values.size(); ++count)
-        selected_values[count] = values[offsets[count] - first_offset];
-      binner.bin_values(std::span<const Value>(selected_values.data(), count), {output, count});
-      cursor = {offsets.subspan(count), output + count};
+        end[count] = values[offsets[count] - first_offset];
+      counts[index] = count;
+      end += count;
+    }
+    // One call for all runs, because the binner pads its input to whole groups of vectors.
+    alignas(64) std::array<uint16_t, kMaxBatchRows> bins;
+    binner.bin_values(std::span<const Value>(selected_values.data(), end), bins);
+    const uint16_t* next_bin = bins.data();
+    for (size_t index = 0; Cursor& cursor : cursors) {
+      const size_t count = counts[index++];
+      cursor = {cursor.offsets.subspan(count), std::copy_n(next_bin, count, cursor.output)};
+      next_bin += count;
     }
   };
   std::visit(add_values, batch);
