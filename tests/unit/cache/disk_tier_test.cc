@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <fstream>
 #include <thread>
 #include <vector>
@@ -86,6 +87,33 @@ TEST_F(DiskTierTest, MissesWhenFileIsTruncated) {
   job.prefetch_buffer({"a"});
   EXPECT_EQ(job.find_buffer({"a"}), nullptr);
   EXPECT_FALSE(job.contains_entry({"a"}));
+}
+
+TEST_F(DiskTierTest, ReturnsEachBufferOfJoinedTransfers) {
+  constexpr size_t kBufferCount = 600;
+  const auto get_size = [](size_t index) { return 1 + index * 997 % 20'000; };
+  Cache cache({.memory_bytes = 256 * kMebibyte, .disk_bytes = 64 * kMebibyte, .directory = directory_});
+  JobCache job(cache);
+  const auto reservation = job.try_reserve(256 * kMebibyte);
+  ASSERT_TRUE(reservation);
+  std::vector<std::weak_ptr<const Buffer>> buffers;
+  for (size_t index = 0; index < kBufferCount; ++index) {
+    Buffer buffer = job.allocate_buffer(get_size(index));
+    std::ranges::fill(buffer.get_span<uint8_t>(), index % 251);
+    buffers.push_back(job.insert_buffer(make_key("a", index), std::move(buffer), SpillPolicy::kAllowed));
+  }
+  while (!std::ranges::all_of(buffers, &std::weak_ptr<const Buffer>::expired)) std::this_thread::yield();
+  for (size_t index = 0; index < kBufferCount; ++index) {
+    if (index % 100 != 7) job.prefetch_buffer(make_key("a", index));
+  }
+  job.erase_entry(make_key("a", 50));
+  for (size_t index = kBufferCount; index-- > 0;) {
+    const SharedBuffer buffer = job.find_buffer(make_key("a", index));
+    ASSERT_EQ(buffer != nullptr, index != 50) << index;
+    if (buffer) {
+      EXPECT_TRUE(std::ranges::equal(buffer->get_span<uint8_t>(), std::vector<uint8_t>(get_size(index), index % 251)));
+    }
+  }
 }
 
 TEST_F(DiskTierTest, UsesOnlyMemoryWhenDirectoryIsRegularFile) {

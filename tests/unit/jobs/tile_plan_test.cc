@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "counting/count_statistic.h"
@@ -59,6 +60,21 @@ TEST_F(TilePlanTest, CoversEachHistogramOnceWithStableGroupsAndBoundedPartials) 
 TEST_F(TilePlanTest, ReadsEachColumnOnceWhenBinsExceedCache) {
   input_.cluster.credit_bytes = 8 << 20;
   EXPECT_EQ(plan_level(1000, 16).size(), 1000U);
+}
+
+TEST_F(TilePlanTest, SpreadsFirstColumnsOverLaterPassWhenBinsExceedCache) {
+  input_.cluster.worker_count = 2;
+  input_.find_column_group = [index = 0](const ManifestColumn&) mutable { return index++ % 800 / 8; };
+  for (const uint32_t width : {1, 2}) {
+    input_.cluster.row_group_width = width;
+    for (const bool keeps_column_order : {false, true}) {
+      input_.keeps_column_order = keeps_column_order;
+      const std::vector<HistogramTile> tiles = plan_level(800, 1);
+      const double count = std::ranges::count_if(std::span(tiles).first(tiles.size() / 4),
+                                                 [](const HistogramTile& tile) { return tile.columns.begin < 400; });
+      EXPECT_NEAR(count / (tiles.size() / 4.0), keeps_column_order ? 1 : 0.5, 0.1) << width;
+    }
+  }
 }
 
 TEST_F(TilePlanTest, ReadsEachColumnOnceWithManyClasses) {
