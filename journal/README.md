@@ -32,6 +32,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [One read pipeline](read-pipeline.md)
 - [Decoding Parquet from pages](parquet-decoding.md)
 - [From Parquet pages to bins](parquet-to-bins.md)
+- [The whole cost of a first search from local Parquet](first-search.md)
 - [Cold worker-local Parquet](local-parquet.md)
 - [Many small Parquet files](small-files.md)
 - [Footers and file lists of very many files](footer-batches.md)
