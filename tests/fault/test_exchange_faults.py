@@ -11,7 +11,7 @@ from proxy import EXCHANGE_KIND, EXCHANGE_REPLY, EXCHANGE_REQUEST
 from stalled_member import submit_stealable_job
 from support.program import wait_until
 
-NODE_COUNT = 3
+WORKER_COUNT = 3
 # The requests of the sample, the guess and the pass.
 METHODS = ["sample/", "blocks/counter", "class_planes", "paths", "split", "anchors"]
 
@@ -19,13 +19,13 @@ METHODS = ["sample/", "blocks/counter", "class_planes", "paths", "split", "ancho
 @pytest.fixture
 def grid_job(stealable_jobs):
     job = stealable_jobs["pass"]
-    return replace(job, case=replace(job.case, parameters={"row_group_width": NODE_COUNT, "speculation": True}))
+    return replace(job, case=replace(job.case, parameters={"row_group_width": WORKER_COUNT, "speculation": True}))
 
 
 def add_nodes_with_local_files(cluster, directory):
     """Each node lacks one of the three files, so every holder needs blocks from another member."""
     paths = sorted((directory / "data").iterdir())
-    for index in range(NODE_COUNT):
+    for index in range(WORKER_COUNT):
         data_directory = cluster.directory / f"node{index}"
         (data_directory / "data").mkdir(parents=True)
         for path in paths[:index] + paths[index + 1 :]:

@@ -22,6 +22,12 @@ constexpr double kTableBytesPerCounter = 0.27;
 // Deeper nodes have too few rows to fill their histograms.
 constexpr uint32_t kMaxCountedDepth = 10;
 
+// Stripes are listed before a job's memory is admitted, so the plans of a larger input ignore them.
+bool has_listable_stripes(const Dataset& dataset) {
+  constexpr uint64_t kMaxRowCount = uint64_t{1} << 37;
+  return dataset.get_row_count() <= kMaxRowCount;
+}
+
 double estimate_request_seconds(const Inventory& inventory) {
   constexpr uint64_t kRowGroupBytes = uint64_t{128} << 20;  // The default of parquet-java.
   uint64_t row_group_count = 0;
@@ -57,6 +63,7 @@ void summarize_columns(const JobRecord& record, const Job& job, const Dataset& d
 
 std::shared_ptr<const std::vector<uint64_t>> list_stripe_bounds(const Dataset& dataset) {
   std::vector<uint64_t> bounds;
+  if (!has_listable_stripes(dataset)) return std::make_shared<const std::vector<uint64_t>>();
   for (const RowRange stripe : dataset.get_stripes().split_rows({0, dataset.get_row_count()}))
     bounds.push_back(stripe.begin);
   return std::make_shared<const std::vector<uint64_t>>(std::move(bounds));
@@ -85,6 +92,7 @@ void announce_held_stripes(const Plan& plan, Slot slot, const Dataset& dataset, 
 
 std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Dataset& dataset,
                                               const wire::JobSummary& job, const RangeSet& rows) {
+  if (!has_listable_stripes(dataset)) return {};
   const StripeMap& stripes = dataset.get_stripes();
   std::vector<StoredStripe> stored;
   for (const RowRange range : rows.get_ranges()) {

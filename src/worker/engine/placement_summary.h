@@ -18,7 +18,7 @@ struct JobRecord;
 // Sets the fields of `summary` that decide the width of its row groups. Its cites_manifest is set.
 void summarize_columns(const JobRecord& record, const Job& job, const Dataset& dataset, wire::JobSummary& summary);
 
-// Returns the first row of each stripe.
+// Returns the first row of each stripe. Like list_stored_stripes, it returns nothing for over 2^37 rows.
 std::shared_ptr<const std::vector<uint64_t>> list_stripe_bounds(const Dataset& dataset);
 
 // Returns the stripes that overlap `rows`, with the column groups of which `blocks` has any part in half of the job's
