@@ -107,7 +107,7 @@ std::shared_ptr<BlockLoader::Queue> BlockLoader::create_queue() const {
   }
   if (!needs_small_requests(dataset_, rows, reads_by_name.size())) return nullptr;
 
-  const auto queue = std::make_shared<Queue>();
+  auto queue = std::make_shared<Queue>();
   std::vector<std::string> names;
   names.reserve(reads_by_name.size());
   for (const auto& entry : reads_by_name) names.push_back(entry.first);
