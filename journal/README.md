@@ -23,6 +23,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [A fingerprint that is finished with each tile](fingerprint.md)
 - [Strata in one pass](strata.md)
 - [Runner-ups and fixed splits](steering.md)
+- [Budgets as a multiple-choice knapsack](budgets.md)
 - [A fingerprint that is finished with each tile](fingerprint.md)
 - [The class layout and the statistic interface](statistic-interface.md)
 - [Amounts, weights and propensities as integer sums](sums.md)

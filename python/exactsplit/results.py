@@ -32,6 +32,8 @@ CUTOFF_TYPES = (
     | dict.fromkeys(["threshold", "value"], "float64")
     | COUNT_TYPES
 )
+ALLOCATION_TYPES = {"node": "int64", "treatment": "string", "threshold": "float64", "value": "float64"} | COUNT_TYPES
+LIMIT_TYPES = {"constraint": "string"} | dict.fromkeys(["maximum", "usage", "slack", "shadow_price"], "float64")
 LEAF_TYPES = {"leaf": "int64", "treatment": "string", "is_assigned": "bool"} | COUNT_TYPES
 INTERVAL_TYPES = dict.fromkeys(["estimate", "lower", "upper"], "float64")
 EFFECTIVE_ROW_TYPES = {"effective_row_count": "float64"}
@@ -76,7 +78,7 @@ class Policy:
         """One row for each node. The columns of the split are missing in a leaf."""
         is_steered = "fixed_splits" in (self.document["settings"]["tree"] or {})
         column_types = NODE_TYPES | ({"fixed": "bool"} if is_steered else {})
-        return _create_table(map(_flatten_node, self.document["nodes"]), column_types)
+        return _create_table(map(_flatten_node, _list_nodes(self.document)), column_types)
 
     @cached_property
     def runner_ups(self) -> pd.DataFrame:
@@ -97,7 +99,7 @@ class Policy:
         With amounts or weights, the weighted `mean_payoff` replaces `positive_rate`.
         """
         treatments = self.document["settings"]["treatment"]["values"]
-        leaves = [node for node in self.document["nodes"] if node["split"] is None]
+        leaves = [node for node in _list_nodes(self.document) if node["split"] is None]
         table = _create_leaf_table(leaves, treatments)
         rates = table["positive_rate"]
         if "sums" in leaves[0]:
@@ -116,6 +118,24 @@ class Policy:
             settings[cutoff["name"]] | cutoff | _sum_counts(cutoff["counts"]) for cutoff in self.document["cutoffs"]
         )
         return _create_table(rows, CUTOFF_TYPES)
+
+    @cached_property
+    def allocation(self) -> pd.DataFrame:
+        """One row for each leaf under constraints. The rows that its threshold does not select get the control."""
+        leaves = self.document.get("allocation", {}).get("leaves", [])
+        return _create_table((leaf | _sum_counts(leaf["counts"]) for leaf in leaves), ALLOCATION_TYPES)
+
+    @cached_property
+    def limits(self) -> pd.DataFrame:
+        """One row for each entry of constraints.limits."""
+        limits = self.document["settings"].get("constraints", {}).get("limits", [])
+        rows = (
+            result | {"constraint": key, "maximum": Fraction(limit[key])}
+            for limit, result in zip(limits, self.document.get("allocation", {}).get("limits", []), strict=True)
+            for key in ("max_share", "max_cost", "max_rate")
+            if key in limit
+        )
+        return _create_table(rows, LIMIT_TYPES)
 
 
 @dataclass(frozen=True)
@@ -244,6 +264,14 @@ def _list_mean_payoffs(settings: dict[str, Any], node: dict[str, Any]) -> list[f
         float(offset + slope * Fraction(int(amount), int(weight))) if int(weight) else float("nan")
         for (offset, slope), (weight, _, amount, *_) in zip(lines, node["sums"], strict=True)
     ]
+
+
+def _list_nodes(document: dict[str, Any]) -> list[dict[str, Any]]:
+    """Under constraints, a leaf has the treatment of its selected rows, and any other node has none."""
+    if "allocation" not in document:
+        return list(document["nodes"])
+    treatments = (leaf["treatment"] for leaf in document["allocation"]["leaves"])
+    return [node | {"treatment": None if node["split"] else next(treatments)} for node in document["nodes"]]
 
 
 def _flatten_node(node: dict[str, Any]) -> dict[str, Any]:

@@ -7,6 +7,7 @@
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "model/constraint_settings.h"
 #include "model/json_field.h"
 #include "model/reader_rules.h"
 #include "model/settings_fields.h"
@@ -86,14 +87,15 @@ std::vector<JobColumn> parse_columns(const JsonField& job, const Settings& setti
   const std::set<std::string> categorical = parse_categorical(job, settings);
   if (!settings.fixed_nodes.empty()) check_fixed_split_kinds(job.get_member("tree"), categorical);
   std::set<std::string> names(settings.features.begin(), settings.features.end());
-  if (const auto cutoffs = job.find_member("cutoffs")) {
-    for (const JsonField& cutoff : cutoffs->list_elements()) {
-      const JsonField score = cutoff.get_member("score");
-      if (categorical.contains(score.get_string()))
-        score.throw_unexpected("a numeric column that is not in $.categorical");
-      names.insert(score.get_string());
-    }
-  }
+  const auto add_score = [&](const JsonField& parent) {
+    const JsonField score = parent.get_member("score");
+    if (categorical.contains(score.get_string()))
+      score.throw_unexpected("a numeric column that is not in $.categorical");
+    names.insert(score.get_string());
+  };
+  if (const auto cutoffs = job.find_member("cutoffs")) std::ranges::for_each(cutoffs->list_elements(), add_score);
+  if (get_constraint_score(settings)) add_score(job.get_member("constraints"));
+  if (const auto rate_column = get_rate_column(settings)) names.insert(*rate_column);
   std::vector<JobColumn> columns;
   columns.reserve(names.size());
   for (const std::string& name : names) {
@@ -140,7 +142,7 @@ Job parse_job(const nlohmann::json& document) {
   const JsonField root(document, kDocumentName);
   root.check_keys({"format", "input", "label", "treatment", "features", "categorical", "max_bins", "manifest",
                    "payoffs", "min_treatment_rows", "tree", "cutoffs", "missing_values", "types", "fingerprint_version",
-                   "outcome", "weight_column"});
+                   "outcome", "weight_column", "constraints"});
   Job job{.input = parse_input(root.get_member("input")), .settings = parse_job_settings(root)};
   if (!reader_rules::kExactFilterIntegers.applies_to(job.input.reader_version)) {
     for (FilterCondition& condition : job.settings.filter) {

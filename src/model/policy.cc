@@ -66,6 +66,33 @@ Json convert_to_json(const PolicyCutoff& cutoff, const Settings& settings) {
   return document;
 }
 
+Json convert_allocation_to_json(const Allocation& allocation, const Policy& policy) {
+  const Settings& settings = policy.settings;
+  Json document = {{"value", format_number(allocation.value)},
+                   {"bound", format_number(allocation.bound)},
+                   {"gap", format_number(allocation.gap)}};
+  for (const auto& [usage, slack, shadow_price] : allocation.limits) {
+    document["limits"].push_back({{"usage", format_number(usage)},
+                                  {"slack", format_number(slack)},
+                                  {"shadow_price", format_number(shadow_price)}});
+  }
+  for (size_t index = 0; index < policy.nodes.size(); ++index) {
+    const PolicyNode& node = policy.nodes[index];
+    if (node.split) continue;
+    const LeafAllocation& leaf = allocation.leaves.at(index);
+    Json record = {{"node", node.id},
+                   {"treatment", settings.treatment.values.at(leaf.treatment)},
+                   {"threshold", leaf.threshold ? Json(format_number(*leaf.threshold)) : Json()},
+                   {"counts", convert_counts_to_json(leaf.selection.counts, settings)},
+                   {"value", format_number(leaf.value)}};
+    write_sums(leaf.selection.sums, settings, record);
+    if (node.stratum) record["stratum"] = *node.stratum;
+    if (settings.constraints->rate_column) record["event_count"] = format_number(leaf.event_count);
+    document["leaves"].push_back(std::move(record));
+  }
+  return document;
+}
+
 // Encodes one element at a time, because a document of a deep tree is many times larger than its text.
 template <typename Element>
 void append_elements(const std::vector<Element>& elements, const Settings& settings, Bytes& text) {
@@ -109,7 +136,11 @@ Bytes encode_policy(const Policy& policy) {
   const Settings& settings = policy.settings;
   const std::string filtered_row_count =
       settings.filter.empty() ? "" : fmt::format(R"("filtered_row_count":{},)", policy.filtered_row_count);
-  Bytes text = R"({"cutoffs":[)";
+  Bytes text = "{";
+  if (policy.allocation)
+    text += fmt::format(R"("allocation":{},)",
+                        encode_canonical_json(convert_allocation_to_json(*policy.allocation, policy)));
+  text += R"("cutoffs":[)";
   append_elements(policy.cutoffs, settings, text);
   text += fmt::format(R"(],{}"format":{},"manifest":{},"nodes":[)", filtered_row_count, settings.format,
                       quote_text(policy.manifest));

@@ -50,13 +50,38 @@ struct PolicyCutoff {
   [[nodiscard]] TotalsView get_totals() const { return {counts, sums}; }
 };
 
+// The decision of one leaf under constraints. Its selected rows get `treatment`, and its other rows the control.
+struct LeafAllocation {
+  uint32_t treatment = 0;           // The control selects no rows.
+  std::optional<double> threshold;  // On the score. Absent: all rows are selected.
+  Totals selection;
+  double value = 0;        // The selection's total payoff above the control's.
+  double event_count = 0;  // The leaf's estimate for the rate column, if there is one.
+};
+
+struct LimitResult {
+  double usage = 0;
+  double slack = 0;
+  double shadow_price = 0;
+};
+
+// The result of settings.constraints. It replaces the treatments of the leaves.
+struct Allocation {
+  std::vector<LeafAllocation> leaves;  // By index in Policy::nodes. The element of a node with a split is unused.
+  std::vector<LimitResult> limits;     // In job order.
+  double value = 0;
+  double bound = 0;
+  double gap = 0;
+};
+
 struct Policy {
   std::string manifest;  // Manifest::compute_digest(job.columns).
   uint64_t row_count = 0;
   uint64_t filtered_row_count = 0;  // Printed only if settings.filter is not empty.
   Settings settings;
-  std::vector<PolicyNode> nodes;      // By stratum and id.
-  std::vector<PolicyCutoff> cutoffs;  // In job order, then by stratum and node.
+  std::vector<PolicyNode> nodes;         // By stratum and id.
+  std::vector<PolicyCutoff> cutoffs;     // In job order, then by stratum and node.
+  std::optional<Allocation> allocation;  // Present exactly if settings.constraints is.
 
   // Returns null if there is no such node. Takes O(log nodes) time.
   [[nodiscard]] const PolicyNode* find_node(uint32_t id,

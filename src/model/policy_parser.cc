@@ -177,19 +177,62 @@ std::vector<PolicyCutoff> parse_policy_cutoffs(const JsonField& field, const Pol
   return cutoffs;
 }
 
+LeafAllocation parse_leaf_allocation(const JsonField& field, const PolicyNode& node, const Settings& settings) {
+  field.check_keys({"node", "stratum", "treatment", "threshold", "counts", "sums", "value",
+                    settings.constraints->rate_column ? "event_count" : "value"});
+  if (field.get_member("node").get_integer(1) != node.id ||
+      parse_stratum(field, node.stratum.has_value()) != node.stratum)
+    field.throw_invalid(fmt::format("expected leaf {}{}", node.id, format_stratum_suffix(node.stratum)));
+  LeafAllocation leaf{.treatment = parse_treatment_index(field.get_member("treatment"), settings.treatment),
+                      .selection = {.counts = parse_counts(field.get_member("counts"), settings)},
+                      .value = field.get_member("value").get_number()};
+  leaf.selection.sums = parse_sums(field, leaf.selection.counts, settings);
+  if (const auto threshold = field.get_nullable_member("threshold")) {
+    if (!settings.constraints->score) threshold->throw_unexpected("null, because the constraints have no score");
+    leaf.threshold = threshold->get_number();
+  }
+  if (settings.constraints->rate_column) leaf.event_count = field.get_member("event_count").get_number();
+  return leaf;
+}
+
+Allocation parse_allocation(const JsonField& field, const Policy& policy) {
+  field.check_keys({"leaves", "limits", "value", "bound", "gap"});
+  Allocation allocation{.value = field.get_member("value").get_number(),
+                        .bound = field.get_member("bound").get_number(),
+                        .gap = field.get_member("gap").get_number()};
+  const size_t limit_count = policy.settings.constraints->limits.size();
+  for (const JsonField& limit : field.get_member("limits").list_elements(limit_count, limit_count)) {
+    limit.check_keys({"usage", "slack", "shadow_price"});
+    allocation.limits.push_back({limit.get_member("usage").get_number(), limit.get_member("slack").get_number(),
+                                 limit.get_member("shadow_price").get_number()});
+  }
+  const size_t leaf_count = (policy.nodes.size() + policy.list_roots().size()) / 2;
+  const std::vector<JsonField> leaves = field.get_member("leaves").list_elements(leaf_count, leaf_count);
+  auto leaf = leaves.begin();
+  for (const PolicyNode& node : policy.nodes)
+    allocation.leaves.push_back(node.split ? LeafAllocation{} : parse_leaf_allocation(*leaf++, node, policy.settings));
+  return allocation;
+}
+
 }  // namespace
 
 Policy parse_policy(ByteView bytes) {
   const nlohmann::json document = parse_strict_json(bytes, "policy");
   const JsonField root(document, "policy");
   const auto format = static_cast<uint32_t>(root.get_member("format").get_integer(1, kLatestResultFormat));
-  root.check_keys({"format", "manifest", "row_count", "filtered_row_count", "settings", "nodes", "cutoffs"});
+  root.check_keys(
+      {"format", "manifest", "row_count", "filtered_row_count", "settings", "nodes", "cutoffs", "allocation"});
   Policy policy{.manifest = root.get_member("manifest").get_string(),
                 .row_count = root.get_member("row_count").get_integer(0),
                 .settings = parse_policy_settings(root.get_member("settings"), format)};
   if (!policy.settings.filter.empty()) policy.filtered_row_count = root.get_member("filtered_row_count").get_integer(0);
   policy.nodes = parse_nodes(root.get_member("nodes"), policy.settings);
   policy.cutoffs = parse_policy_cutoffs(root.get_member("cutoffs"), policy);
+  if (policy.settings.constraints) {
+    policy.allocation = parse_allocation(root.get_member("allocation"), policy);
+  } else if (const auto allocation = root.find_member("allocation")) {
+    allocation->throw_invalid("requires $.settings.constraints");
+  }
   return policy;
 }
 

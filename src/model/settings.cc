@@ -109,6 +109,7 @@ std::vector<std::string> Settings::list_summed_columns() const {
 
 bool Settings::is_value_column(std::string_view column) const {
   return std::ranges::binary_search(features, column) || treatment.strata == column ||
+         (constraints && (constraints->score == column || constraints->rate_column == column)) ||
          std::ranges::find(cutoffs, column, &CutoffSettings::score) != cutoffs.end();
 }
 

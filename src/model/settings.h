@@ -141,6 +141,24 @@ struct SumSettings {
   Rational variance_prior = 0;  // The root's `a`. It is no key of a job: only the settings of a Stratum have it.
 };
 
+enum class LimitKind { kShare, kCost, kRate };
+
+// One entry of constraints.limits.
+struct LimitSettings {
+  LimitKind kind = LimitKind::kShare;
+  std::vector<Rational> coefficients;  // By treatment: 1 if a share counts it, or its cost. Empty for kRate.
+  Rational maximum = 0;
+};
+
+// The limits on a whole policy (docs/budgets.md).
+struct ConstraintSettings {
+  std::optional<std::string> score;  // Absent: leaves are selected whole.
+  Selection select = Selection::kAbove;
+  Rational min_z_score = 4;
+  std::vector<LimitSettings> limits;
+  std::optional<std::string> rate_column;  // Of the one limit of kind kRate.
+};
+
 // The part of a job that the policy repeats, with defaults filled in.
 struct Settings {
   uint32_t format = 1;  // The result format.
@@ -158,6 +176,7 @@ struct Settings {
   std::map<std::string, std::vector<std::string>, std::less<>> missing_values;
   std::map<std::string, ColumnType, std::less<>> types;  // Only the declared ones.
   std::optional<SumSettings> sums;
+  std::optional<ConstraintSettings> constraints;
 
   // Returns null if the node is not fixed. Takes O(log fixed_nodes) time.
   [[nodiscard]] const FixedNode* find_fixed_node(uint32_t id, const std::optional<std::string>& stratum) const;

@@ -65,11 +65,6 @@ Objective parse_objective(const JsonField& field, const Settings& settings, bool
   return objective;
 }
 
-void require_pretreatment_column(const JsonField& field, const TreatmentSettings& treatment) {
-  if (std::ranges::binary_search(treatment.after_columns, field.get_string()))
-    field.throw_unexpected("a column that is not in $.treatment.after_columns, which are recorded after the treatment");
-}
-
 CutoffSettings parse_cutoff(const JsonField& field, const Settings& settings, bool has_payoffs) {
   field.check_keys({"name", "score", "select", "objective", "scope", "treatment", "min_selected_rows",
                     "min_selected_fraction", "max_selected_fraction", "min_positive_rate", "max_positive_rate",
@@ -164,6 +159,11 @@ std::string parse_class_value(const JsonField& field) {
   std::string text = normalize_class_text(convert_scalar_to_text(field.get_json()));
   if (text.empty()) field.throw_unexpected("a non-empty string, a number or a boolean");
   return text;
+}
+
+void require_pretreatment_column(const JsonField& field, const TreatmentSettings& treatment) {
+  if (std::ranges::binary_search(treatment.after_columns, field.get_string()))
+    field.throw_unexpected("a column that is not in $.treatment.after_columns, which are recorded after the treatment");
 }
 
 void require_format_2(const JsonField& field, const Settings& settings) {

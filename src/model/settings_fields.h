@@ -15,6 +15,9 @@ std::string parse_class_value(const JsonField& field);
 
 void require_format_2(const JsonField& field, const Settings& settings);
 
+// Refuses a column of treatment.after_columns.
+void require_pretreatment_column(const JsonField& field, const TreatmentSettings& treatment);
+
 // A string, an integer, or another number, which means its shortest round-trip decimal.
 Rational parse_rational_field(const JsonField& field);
 

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/canonical_json.h"
+#include "model/constraint_settings.h"
 #include "model/enum_names.h"
 #include "model/settings_fields.h"
 #include "model/split_rules.h"
@@ -142,6 +143,7 @@ Settings parse_job_settings(const JsonField& job) {
   }
   if (const auto field = job.find_member("cutoffs"))
     settings.cutoffs = parse_cutoffs(*field, settings, payoffs.has_value());
+  read_constraints(job, settings);
   if (const auto field = job.get_member("input").find_member("filter"))
     settings.filter = parse_filter(*field, settings);
   if (const auto field = job.find_member("missing_values")) read_missing_values(*field, settings);
@@ -186,12 +188,13 @@ nlohmann::json convert_settings_to_json(const Settings& settings) {
   for (const auto& [column, type] : settings.types) document["types"][column] = convert_type_to_json(type);
   for (const auto& condition : settings.filter) document["filter"].push_back(convert_condition_to_json(condition));
   write_sum_settings(settings, document);
+  write_constraints(settings, document);
   return document;
 }
 
 Settings parse_policy_settings(const JsonField& field, uint32_t format) {
   field.check_keys({"label", "treatment", "payoffs", "features", "min_treatment_rows", "tree", "cutoffs", "filter",
-                    "missing_values", "types", "outcome", "weight_column"});
+                    "missing_values", "types", "outcome", "weight_column", "constraints"});
   Settings settings{.format = format};
   read_label_or_outcome(field, settings);
   const JsonField treatment = field.get_member("treatment");
@@ -207,6 +210,7 @@ Settings parse_policy_settings(const JsonField& field, uint32_t format) {
     read_fixed_nodes(*tree, settings);
   }
   settings.cutoffs = parse_cutoffs(field.get_member("cutoffs"), settings, true);
+  read_constraints(field, settings);
   if (const auto filter = field.find_member("filter")) {
     for (const JsonField& element : filter->list_elements(1))
       settings.filter.push_back(parse_policy_condition(element));

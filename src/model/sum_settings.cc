@@ -19,20 +19,6 @@ std::optional<JsonField> find_treatment_member(const JsonField& root, std::strin
   return treatment ? treatment->find_member(key) : std::nullopt;
 }
 
-std::vector<Rational> parse_costs(const std::optional<JsonField>& field, const Settings& settings) {
-  std::vector<Rational> costs(settings.get_treatment_count());
-  if (!field) return costs;
-  std::set<uint32_t> treatments;
-  for (const std::string& key : field->list_keys()) {
-    const JsonField member = field->get_member(key);
-    const nlohmann::json name = key;
-    const uint32_t treatment = parse_treatment_index(JsonField(name, "job", "$.treatment.costs"), settings.treatment);
-    if (!treatments.insert(treatment).second) member.throw_invalid("duplicate treatment " + quote_text(key));
-    costs[treatment] = parse_rational_field(member);
-  }
-  return costs;
-}
-
 // A weight or propensity may depend on the outcome or the treatment, so a policy must not use it.
 void check_factor_column(const JsonField& field, const Settings& settings) {
   const std::string& name = field.get_string();
@@ -69,6 +55,21 @@ void check_cutoff(const JsonField& field, const CutoffSettings& cutoff, const Se
 
 }  // namespace
 
+std::vector<Rational> parse_costs(const std::optional<JsonField>& field, const Settings& settings,
+                                  const std::string& path) {
+  std::vector<Rational> costs(settings.get_treatment_count());
+  if (!field) return costs;
+  std::set<uint32_t> treatments;
+  for (const std::string& key : field->list_keys()) {
+    const JsonField member = field->get_member(key);
+    const nlohmann::json name = key;
+    const uint32_t treatment = parse_treatment_index(JsonField(name, "job", path), settings.treatment);
+    if (!treatments.insert(treatment).second) member.throw_invalid("duplicate treatment " + quote_text(key));
+    costs[treatment] = parse_rational_field(member);
+  }
+  return costs;
+}
+
 void read_label_or_outcome(const JsonField& root, Settings& settings) {
   const auto outcome = root.find_member("outcome");
   if (!outcome) {
@@ -101,7 +102,7 @@ void read_sum_settings(const JsonField& root, Settings& settings) {
     return;
   }
   settings.payoffs.clear();
-  for (const Rational& cost : parse_costs(costs, settings))
+  for (const Rational& cost : parse_costs(costs, settings, "$.treatment.costs"))
     settings.payoffs.push_back({-cost, *settings.sums->resolution - cost});
 }
 

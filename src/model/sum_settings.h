@@ -9,6 +9,10 @@
 // Parsers throw kRefused with the JSON path.
 namespace exactsplit {
 
+// Returns the cost of each treatment, or 0. The error for an unknown treatment names `path`.
+std::vector<Rational> parse_costs(const std::optional<JsonField>& field, const Settings& settings,
+                                  const std::string& path);
+
 // Sets settings.label from `label` or `outcome`. Needs settings.format.
 void read_label_or_outcome(const JsonField& root, Settings& settings);
 

@@ -23,14 +23,19 @@ std::string describe_stability(const Json& entry) {
 
 std::string summarize_violations(const Json& violations) {
   std::map<std::string, std::vector<std::string>> nodes_by_text;
+  std::vector<std::string> texts;
   for (const Json& violation : violations) {
+    if (violation.contains("limit")) {
+      texts.push_back(fmt::format("the decisions violate {} of constraints.limits[{}]",
+                                  violation.value("constraint", ""), violation.value("limit", 0)));
+      continue;
+    }
     const std::string text = fmt::format("cutoff {} violates {}", format_name(violation.value("cutoff", "")),
                                          violation.value("constraint", ""));
     std::optional<std::string> stratum;
     if (violation.contains("stratum")) stratum = violation.at("stratum").get<std::string>();
     nodes_by_text[text].push_back(format_node_id(violation.at("node"), stratum));
   }
-  std::vector<std::string> texts;
   for (const auto& [text, nodes] : nodes_by_text) {
     texts.push_back(text);
     if (nodes.size() > 1) {

@@ -11,6 +11,7 @@
 
 #include "common/canonical_json.h"
 #include "model/category_spelling.h"
+#include "model/constraint_settings.h"
 #include "model/null_tokens.h"
 #include "model/text.h"
 #include "render/output_columns.h"
@@ -127,6 +128,8 @@ void check_name_is_distinct(const std::string& name, const Settings& settings) {
   std::ranges::for_each(settings.cutoffs, check_other_name, &CutoffSettings::score);
   std::ranges::for_each(settings.filter, check_other_name, &FilterCondition::column);
   check_other_name(settings.label.column);
+  if (const auto score = get_constraint_score(settings)) check_other_name(*score);
+  if (const auto column = get_rate_column(settings)) check_other_name(*column);
   std::ranges::for_each(settings.list_summed_columns(), check_other_name);
   if (settings.treatment.column) check_other_name(*settings.treatment.column);
   if (settings.treatment.strata) check_other_name(*settings.treatment.strata);
@@ -153,14 +156,15 @@ class QueryBuilder {
     filter_conversions_ = std::exchange(conversions_, {});
     for (const PolicyNode& node : policy.nodes) {
       if (node.split && is_interval(node.split->category.value_or(""))) interval_features_.insert(node.split->feature);
-      if (!node.split)
-        leaf_rows_[&node] = fmt::format("{}, {}", format_node_key(node), format_treatment(node.treatment));
+      if (node.split) continue;
+      const uint32_t treatment = policy.allocation ? get_allocation(node).treatment : node.treatment;
+      leaf_rows_[&node] = fmt::format("{}, {}", format_node_key(node), format_treatment(treatment));
     }
     append_trees();
     for (uint32_t depth = kNestedLevelCount; depth < kMaxTreeDepth; ++depth) add_joined_level(depth);
     if (has_strata()) add_decision("l.stratum", kStratumColumn);
     add_decision("CAST(l.id AS BIGINT)", kLeafColumn);
-    add_decision("l.treatment", kTreatmentColumn);
+    add_treatment_decision();
     for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) add_cutoff(index);
     if (!checks.checks_matches) return;
     category_check_ = format_sql_category_check(
@@ -346,6 +350,26 @@ class QueryBuilder {
 
   void add_decision(std::string_view expression, std::string_view column) {
     decisions_ += fmt::format("    {} AS {},\n", expression, quote_sql_identifier(column));
+  }
+
+  [[nodiscard]] const LeafAllocation& get_allocation(const PolicyNode& node) const {
+    return policy_.allocation->leaves[&node - policy_.nodes.data()];
+  }
+
+  // A missing score fails the comparison, so its row gets the control.
+  void add_treatment_decision() {
+    const std::optional<std::string> score = get_constraint_score(policy_.settings);
+    if (!score) return add_decision("l.treatment", kTreatmentColumn);
+    leaf_columns_ += ", threshold";
+    for (auto& [node, row] : leaf_rows_) {
+      const std::optional<double> threshold = get_allocation(*node).threshold;
+      row += ", " + (threshold ? format_sql_number(*threshold) : "CAST(NULL AS DOUBLE)");
+    }
+    add_decision(
+        fmt::format("CASE WHEN l.threshold IS NULL OR r.{} {} l.threshold THEN l.treatment ELSE {} END",
+                    add_conversion(*score, ColumnKind::kNumeric),
+                    policy_.settings.constraints->select == Selection::kAbove ? ">" : "<=", format_treatment(0)),
+        kTreatmentColumn);
   }
 
   void add_cutoff(size_t index) {

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "render/allocation_text.h"
 #include "render/evidence_text.h"
 #include "render/rule_text.h"
 #include "render/runner_up_table.h"
@@ -32,6 +33,11 @@ std::string describe_decision(const Settings& settings, TotalsView totals, std::
       *treatment == 0 ? "" : fmt::format(", control {}", describe_outcome(settings, totals, 0));
   return fmt::format("-> {} ({} rows, {}{})", format_treatment(settings, *treatment), row_count,
                      describe_outcome(settings, totals, *treatment), control_rate);
+}
+
+std::string describe_leaf(const Policy& policy, const PolicyNode& node) {
+  return policy.allocation ? describe_leaf_allocation(policy, &node - policy.nodes.data())
+                           : describe_decision(policy.settings, node.get_totals(), node.treatment);
 }
 
 std::string render_summary(const Policy& policy) {
@@ -64,7 +70,7 @@ void append_subtree(const Policy& policy, const PolicyNode& node, std::string_vi
   text.append(2 * std::bit_width(node.id), ' ').append(condition);
   if (!node.split) {
     text += fmt::format(": leaf {}{} {}\n", format_node_id(node), format_fixed_mark(policy.settings, node),
-                        describe_decision(policy.settings, node.get_totals(), node.treatment));
+                        describe_leaf(policy, node));
     return;
   }
   // Runner-ups and `init --regrow` refer to inner nodes by id.
@@ -79,14 +85,14 @@ void append_subtree(const Policy& policy, const PolicyNode& node, std::string_vi
 }
 
 std::string render_leaves(const Policy& policy) {
-  const bool has_treatments = policy.settings.get_treatment_count() > 1;
+  const bool shows_evidence = policy.settings.get_treatment_count() > 1 && !policy.allocation;
   std::string text = "\nLeaves\n";
-  if (has_treatments) text += fmt::format("  {}\n", describe_required_evidence(policy));
+  if (shows_evidence) text += fmt::format("  {}\n", describe_required_evidence(policy));
   for (const PolicyNode& node : policy.nodes) {
     if (node.split) continue;
     text += fmt::format("  leaf {}: {}\n    {}\n", format_node_id(node), describe_rule(policy, node),
-                        describe_decision(policy.settings, node.get_totals(), node.treatment));
-    if (has_treatments) text += fmt::format("    {}\n", describe_evidence(policy, node));
+                        describe_leaf(policy, node));
+    if (shows_evidence) text += fmt::format("    {}\n", describe_evidence(policy, node));
   }
   return text;
 }
@@ -113,12 +119,13 @@ std::string render_cutoff(const Policy& policy, const CutoffSettings& settings) 
 
 std::string render_policy_text(const Policy& policy) {
   std::string text = render_summary(policy);
-  if (assigns_only_control(policy)) text += fmt::format("\n{}\n", kNoEvidenceText);
+  if (!policy.allocation && assigns_only_control(policy)) text += fmt::format("\n{}\n", kNoEvidenceText);
   text += policy.settings.tree ? fmt::format("\nTree ({})\n", get_name(policy.settings.tree->criterion)) : "\nTree\n";
   for (const PolicyNode* root : policy.list_roots()) {
     append_subtree(policy, *root, describe_stratum(policy.settings, root->stratum), text);
   }
   text += render_leaves(policy);
+  if (policy.allocation) text += render_limits(policy);
   for (const CutoffSettings& settings : policy.settings.cutoffs) text += render_cutoff(policy, settings);
   if (const TextTable table = create_runner_up_table(policy); !table.empty()) {
     text += fmt::format("\nRunner-ups\n  {}\n{}", kRunnerUpText, align_columns(table));

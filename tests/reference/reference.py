@@ -9,6 +9,7 @@ from fractions import Fraction
 from pathlib import Path
 
 import amounts
+import budgets
 import dataset
 import numpy as np
 from canonical import compute_digest, encode_json, format_number
@@ -137,7 +138,11 @@ def compute_policy(
     format_version = job.get("format", 2)
     settings = add_sum_settings(job, normalize_settings(job, format_version))
     label, treatment = settings.get("label") or settings["outcome"], settings["treatment"]
-    names = sorted({*settings["features"], *(cutoff["score"] for cutoff in settings["cutoffs"])})
+    if "constraints" in job:
+        settings["constraints"] = budgets.normalize_constraints(job, settings, format_class)
+    scores = [entry.get("score") for entry in [*settings["cutoffs"], settings.get("constraints", {})]]
+    rate_name = budgets.get_rate_column(settings)
+    names = sorted({*settings["features"], *scores, rate_name} - {None})
     conditions = settings.get("filter", [])
     filter_names = [condition["column"] for condition in conditions]
     checked_names = treatment.get("check_columns", []) if treatment["check_balance"] else []
@@ -215,14 +220,19 @@ def compute_policy(
     for entry in (settings["tree"] or {}).get("fixed_splits", []):
         if all(entry.get("stratum") != stratum.value for stratum in strata):
             raise dataset.InputError(f"the stratum of the fixed node {entry} has no rows")
+    # The strata share `columns`, and their checks must omit the rate column.
+    manifest = {"format": 1, "columns": [column.build_manifest_entry() for column in columns.values()]}
+    rate_column = columns.pop(rate_name, None)
     nodes = [node for stratum in strata for node in stratum.grow_tree()]
     cutoffs = []
     for cutoff in settings["cutoffs"]:
         is_by_stratum = cutoff["scope"] == "leaf" or cutoff["objective"] == "uplift"
         for stratum in strata if is_by_stratum else [Stratum(search, all_rows, None)]:
             cutoffs += stratum.find_cutoffs(cutoff)
-    manifest = {"format": 1, "columns": [column.build_manifest_entry() for column in columns.values()]}
-    return ({"filtered_row_count": input_row_count - len(classes)} if conditions else {}) | {
+    policy: Document = {"filtered_row_count": input_row_count - len(classes)} if conditions else {}
+    if "constraints" in settings:
+        policy["allocation"] = budgets.compute_allocation(settings, strata, nodes, rate_column)
+    return policy | {
         "format": format_version,
         "manifest": compute_digest(encode_json(manifest)),
         "row_count": len(classes),

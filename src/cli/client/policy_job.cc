@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cli/files.h"
+#include "model/constraint_settings.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/settings_json.h"
@@ -19,6 +20,7 @@ void add_policy_columns(const Policy& policy, std::map<std::string, bool>& is_te
   if (settings.treatment.column) is_text_by_column[*settings.treatment.column] = true;
   if (settings.treatment.strata) is_text_by_column[*settings.treatment.strata] = true;
   for (const CutoffSettings& cutoff : settings.cutoffs) is_text_by_column[cutoff.score] = false;
+  if (const auto score = get_constraint_score(settings)) is_text_by_column[*score] = false;
   for (const PolicyNode& node : policy.nodes) {
     if (node.split) is_text_by_column[node.split->feature] = node.split->category.has_value();
   }

@@ -20,6 +20,7 @@
 #include "input/inventory/partition_columns.h"
 #include "input/parquet/legacy_calendar.h"
 #include "input/tables/table_root.h"
+#include "model/constraint_settings.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -38,6 +39,7 @@ ColumnUses list_column_uses(const Policy& policy) {
     uses.emplace(condition.column, condition.is_numeric ? ColumnUse::kNumber : ColumnUse::kTextFilter);
   if (policy.settings.treatment.strata) uses.emplace(*policy.settings.treatment.strata, ColumnUse::kCategory);
   for (const CutoffSettings& cutoff : policy.settings.cutoffs) uses.emplace(cutoff.score, ColumnUse::kNumber);
+  if (const auto score = get_constraint_score(policy.settings)) uses.emplace(*score, ColumnUse::kNumber);
   for (const PolicyNode& node : policy.nodes) {
     if (node.split) uses.emplace(node.split->feature, node.split->category ? ColumnUse::kCategory : ColumnUse::kNumber);
   }

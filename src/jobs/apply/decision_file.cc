@@ -5,10 +5,12 @@
 #include <arrow/util/byte_size.h>
 #include <parquet/arrow/writer.h>
 
+#include <iterator>
 #include <unordered_map>
 
 #include "jobs/apply/arrow_memory.h"
 #include "jobs/policy/row_chunks.h"
+#include "render/allocation_text.h"
 #include "render/output_columns.h"
 #include "render/rule_text.h"
 #include "shard/row_classes.h"
@@ -128,6 +130,38 @@ std::string describe_score_result(const CutoffSettings& cutoff, const PolicyCuto
   return lacks_score ? format_name(cutoff.score) + " is missing" : describe_rejection(cutoff, rule);
 }
 
+std::string describe_allocation_reason(const Policy& policy, size_t node_index, ScoreResult result) {
+  const PolicyNode& node = policy.nodes[node_index];
+  const std::optional<double> threshold = policy.allocation->leaves[node_index].threshold;
+  if (!threshold) return describe_rule(policy, node);
+  const std::string condition = result == ScoreResult::kMissing
+                                    ? format_name(policy.settings.constraints->score.value()) + " is missing"
+                                    : describe_threshold(policy.settings, *threshold, result == ScoreResult::kSelected);
+  return node.id == 1 && !node.stratum ? condition : describe_rule(policy, node) + " and " + condition;
+}
+
+// Adds the treatments and reasons of a policy with constraints. Returns the number of rows that get each treatment.
+std::vector<uint64_t> add_allocation_columns(const Policy& policy, std::span<const uint32_t> leaves,
+                                             std::span<const ScoreResult> results, bool has_reasons,
+                                             DecisionTable& table) {
+  const auto get_treatment = [&](size_t offset) {
+    return results[offset] == ScoreResult::kSelected ? policy.allocation->leaves[leaves[offset]].treatment : 0;
+  };
+  table.add_treatment_column(kTreatmentColumn, get_treatment);
+  if (has_reasons) {
+    table.add_text_column(
+        kReasonColumn, policy.nodes.size() * kScoreResultCount,
+        [&](size_t offset) { return leaves[offset] * kScoreResultCount + static_cast<size_t>(results[offset]); },
+        [&](size_t code) {
+          return describe_allocation_reason(policy, code / kScoreResultCount,
+                                            static_cast<ScoreResult>(code % kScoreResultCount));
+        });
+  }
+  std::vector<uint64_t> row_counts(policy.settings.get_treatment_count());
+  for (const uint32_t offset : table.get_offsets()) ++row_counts[get_treatment(offset)];
+  return row_counts;
+}
+
 // Returns the size of one row in the arrays of a file, without text.
 uint64_t compute_bits_per_row(const Settings& settings, const DecisionColumns& columns) {
   // Each includes a validity bit.
@@ -231,13 +265,19 @@ DecisionFile encode_decision_file(const JobContext& context, const Policy& polic
   }
   table.add_column(kLeafColumn, table.build_array<arrow::Int64Builder>(
                                     [&](size_t offset) { return policy.nodes[leaves[offset]].id; }));
-  table.add_treatment_column(kTreatmentColumn, [&](size_t offset) { return policy.nodes[leaves[offset]].treatment; });
-  if (columns.has_reasons) {
-    table.add_text_column(
-        kReasonColumn, policy.nodes.size(), [&](size_t offset) { return leaves[offset]; },
-        [&](size_t node_index) { return describe_rule(policy, policy.nodes[node_index]); });
-  }
   std::vector<uint64_t> row_counts(policy.nodes.size() + policy.cutoffs.size());
+  if (policy.allocation) {
+    const std::vector<ScoreResult> results = router.compare_allocation_scores(dataset, rows, classes, leaves);
+    std::ranges::copy(add_allocation_columns(policy, leaves, results, columns.has_reasons, table),
+                      std::back_inserter(row_counts));
+  } else {
+    table.add_treatment_column(kTreatmentColumn, [&](size_t offset) { return policy.nodes[leaves[offset]].treatment; });
+    if (columns.has_reasons) {
+      table.add_text_column(
+          kReasonColumn, policy.nodes.size(), [&](size_t offset) { return leaves[offset]; },
+          [&](size_t node_index) { return describe_rule(policy, policy.nodes[node_index]); });
+    }
+  }
   for (const uint32_t offset : table.get_offsets()) ++row_counts[leaves[offset]];
   const auto selected_row_counts = std::span(row_counts).subspan(policy.nodes.size());
 

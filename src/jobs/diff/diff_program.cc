@@ -10,6 +10,7 @@
 #include "jobs/evaluate/moment_evaluation.h"
 #include "jobs/evaluate/policy_counter.h"
 #include "jobs/policy/row_chunks.h"
+#include "model/constraint_settings.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -70,6 +71,9 @@ DiffParameters parse_parameters(const Json& document) {
                     "excluded_columns", "outcome", "costs", "weight_column", "propensity_column"});
   DiffParameters parameters{parse_policy(field.get_member("old_policy").get_json().dump()),
                             parse_policy(field.get_member("policy").get_json().dump()), parse_spelling_variants(field)};
+  for (const Policy* policy : {&parameters.old_policy, &parameters.new_policy}) {
+    refuse_constraints(policy->settings, "compare the policies");
+  }
   if (const auto member = field.find_member("value")) parameters.has_value = member->get_boolean();
   parameters.checks_balance = parse_balance_options(field).checks_balance;
   parameters.digests = {{"old_policy", compute_sha256(encode_policy(parameters.old_policy))},

@@ -11,6 +11,7 @@
 #include "jobs/evaluate/row_roles.h"
 #include "jobs/evaluate/text_sample_step.h"
 #include "jobs/freeze/freezer.h"
+#include "model/constraint_settings.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/settings_fields.h"
@@ -40,6 +41,7 @@ EvaluateParameters parse_parameters(const nlohmann::json& parameters) {
   const std::optional<JsonField> groups = field.find_member("groups");
   const std::optional<JsonField> curves = field.find_member("curves");
   Policy policy = parse_policy(field.get_member("policy").get_json().dump());
+  refuse_constraints(policy.settings, "evaluate");
   Settings settings = assign_row_roles(policy.settings, field);
   check_cost_treatments(settings, field);
   return {std::move(policy),

@@ -5,6 +5,7 @@
 
 #include "common/canonical_json.h"
 #include "model/sums.h"
+#include "scoring/budget/allocation.h"
 
 namespace exactsplit {
 namespace {
@@ -44,6 +45,17 @@ uint64_t estimate_record_memory(const Settings& settings, const RecordSet& recor
                       (kFixedObjectBytes + kObjectBytesPerCount * class_count + kTextCopyCount * text_bytes));
 }
 
+uint64_t estimate_allocation_memory(const Settings& settings, uint64_t row_count, uint64_t leaf_count) {
+  if (!settings.constraints || leaf_count == 0) return 0;
+  constexpr uint64_t kBytesPerOption = 384;  // Its share of a selection's totals, as objects and in the decisions.
+  constexpr uint64_t kBytesPerNumber = 160;  // As a rational and as an integer.
+  const uint64_t selection_count = settings.constraints->score ? row_count : 2 * leaf_count;
+  const uint64_t option_count =
+      std::min<uint64_t>(kMaxBudgetOptionCount, selection_count * settings.get_treatment_count());
+  return estimate_record_memory(settings, {leaf_count, row_count}) +
+         option_count * (kBytesPerOption + kBytesPerNumber * (settings.constraints->limits.size() + 1));
+}
+
 }  // namespace
 
 uint64_t compute_max_node_count(const Settings& settings, uint64_t row_count) {
@@ -73,7 +85,7 @@ uint64_t estimate_cutoff_memory(const Settings& settings, uint64_t row_count, ui
     records.record_count += cutoff.scope == Scope::kLeaf ? leaf_count : tree_count;
     records.name_size = std::max(records.name_size, quote_text(cutoff.name).size());
   }
-  return estimate_record_memory(settings, records);
+  return estimate_record_memory(settings, records) + estimate_allocation_memory(settings, row_count, leaf_count);
 }
 
 }  // namespace exactsplit

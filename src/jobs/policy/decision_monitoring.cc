@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "model/constraint_settings.h"
+
 namespace exactsplit {
 namespace {
 
@@ -108,6 +110,20 @@ Json monitor_decisions(const Policy& policy, const PolicyRouter& router, const D
     }
   }
   return {{"stability", stability}, {"violations", violations}};
+}
+
+void monitor_limits(const Settings& settings, std::span<const uint64_t> treatment_row_counts, Json& summary) {
+  for (size_t index = 0; index < treatment_row_counts.size(); ++index)
+    summary["treatment_row_counts"][settings.treatment.values[index]] = treatment_row_counts[index];
+  for (size_t index = 0; index < settings.constraints->limits.size(); ++index) {
+    const LimitSettings& limit = settings.constraints->limits[index];
+    Rational usage = 0;
+    for (size_t treatment = 0; treatment < limit.coefficients.size(); ++treatment)
+      usage += limit.coefficients[treatment] * treatment_row_counts[treatment];
+    if (usage <= limit.maximum * (limit.kind == LimitKind::kCost ? 1 : count_rows(treatment_row_counts))) continue;
+    summary["violations"].push_back(
+        {{"cutoff", nullptr}, {"limit", index}, {"constraint", get_maximum_key(limit.kind)}});
+  }
 }
 
 }  // namespace exactsplit

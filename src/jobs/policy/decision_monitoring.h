@@ -21,4 +21,8 @@ double compute_psi_noise_limit(double category_count, double row_count, double t
 // Returns the members "stability" and "violations" of docs/analysis.md.
 nlohmann::json monitor_decisions(const Policy& policy, const PolicyRouter& router, const DecisionCounts& counts);
 
+// Adds to the result of monitor_decisions the rows that get each treatment, and the violations of the share and cost
+// limits of settings.constraints.
+void monitor_limits(const Settings& settings, std::span<const uint64_t> treatment_row_counts, nlohmann::json& summary);
+
 }  // namespace exactsplit

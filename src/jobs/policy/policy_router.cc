@@ -9,6 +9,7 @@
 #include "input/text_batches.h"
 #include "jobs/policy/interval_matcher.h"
 #include "model/category_spelling.h"
+#include "model/constraint_settings.h"
 #include "model/null_tokens.h"
 #include "model/reader_rules.h"
 #include "model/text.h"
@@ -295,6 +296,7 @@ std::vector<std::string> PolicyRouter::list_read_columns() const {
   if (policy_.settings.treatment.strata) names.push_back(*policy_.settings.treatment.strata);
   for (const auto& [pass, node_indices] : nodes_by_pass_) names.push_back(std::get<std::string>(pass));
   for (const CutoffSettings& cutoff : policy_.settings.cutoffs) names.push_back(cutoff.score);
+  if (const auto score = get_constraint_score(policy_.settings)) names.push_back(*score);
   return names;
 }
 
@@ -306,6 +308,21 @@ std::vector<ScoreResult> PolicyRouter::compare_scores(const Dataset& dataset, Ro
   visit_numbers(dataset, cutoff.score, rows, classes, [&](size_t offset, double score) {
     const bool is_selected =
         selects_score(cutoff.select, policy_.cutoffs[get_rule_index(cutoff_index, leaves[offset])], score);
+    results[offset] = std::isnan(score) ? ScoreResult::kMissing : static_cast<ScoreResult>(is_selected);
+  });
+  return results;
+}
+
+std::vector<ScoreResult> PolicyRouter::compare_allocation_scores(const Dataset& dataset, RowRange rows,
+                                                                 std::span<const uint8_t> classes,
+                                                                 std::span<const uint32_t> leaves) const {
+  const ConstraintSettings& constraints = policy_.settings.constraints.value();
+  std::vector<ScoreResult> results(rows.size(), ScoreResult::kSelected);
+  if (!constraints.score) return results;
+  visit_numbers(dataset, *constraints.score, rows, classes, [&](size_t offset, double score) {
+    const std::optional<double>& threshold = policy_.allocation->leaves[leaves[offset]].threshold;
+    if (!threshold) return;
+    const bool is_selected = (score > *threshold) == (constraints.select == Selection::kAbove);
     results[offset] = std::isnan(score) ? ScoreResult::kMissing : static_cast<ScoreResult>(is_selected);
   });
   return results;

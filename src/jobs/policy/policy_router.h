@@ -49,7 +49,7 @@ class PolicyRouter {
                                                  std::span<const uint8_t> classes,
                                                  std::span<uint64_t> category_match_counts = {}) const;
 
-  // Returns the column of each read of route_rows, and then each cutoff's score.
+  // Returns the column of each read of route_rows, and then the scores of the cutoffs and constraints.
   [[nodiscard]] std::vector<std::string> list_read_columns() const;
 
   [[nodiscard]] uint32_t get_root_index(uint32_t node_index) const { return root_indices_[node_index]; }
@@ -65,6 +65,11 @@ class PolicyRouter {
   [[nodiscard]] std::vector<ScoreResult> compare_scores(const Dataset& dataset, RowRange rows,
                                                         std::span<const uint8_t> classes, size_t cutoff_index,
                                                         std::span<const uint32_t> leaves) const;
+
+  // Applies the thresholds of policy.allocation, as compare_scores does. A leaf without one selects every row.
+  [[nodiscard]] std::vector<ScoreResult> compare_allocation_scores(const Dataset& dataset, RowRange rows,
+                                                                   std::span<const uint8_t> classes,
+                                                                   std::span<const uint32_t> leaves) const;
 
  private:
   // Depth, feature, and whether the feature is categorical.

@@ -6,6 +6,7 @@
 #include "jobs/train/pass_step.h"
 #include "jobs/train/policy_nodes.h"
 #include "jobs/train/skippable_check.h"
+#include "model/constraint_settings.h"
 #include "model/job.h"
 #include "scoring/randomization/balance.h"
 #include "scoring/randomization/confounding.h"
@@ -15,9 +16,9 @@ namespace exactsplit {
 namespace {
 
 CacheKey create_passed_key(const JobContext& context, const Manifest& manifest) {
-  return {fmt::format("unconfounded/{}/{}/{}", compute_row_class_digest(context),
-                      manifest.compute_digest(context.job->columns),
-                      context.job->settings.treatment.strata.value_or(""))};
+  return {fmt::format(
+      "unconfounded/{}/{}/{:?}/{}", compute_row_class_digest(context), manifest.compute_digest(context.job->columns),
+      get_rate_column(context.job->settings).value_or(""), context.job->settings.treatment.strata.value_or(""))};
 }
 
 }  // namespace

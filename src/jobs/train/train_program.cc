@@ -5,6 +5,7 @@
 #include "jobs/freeze/freeze_program.h"
 #include "jobs/memory/memory_demand.h"
 #include "jobs/policy/policy_index.h"
+#include "jobs/train/budget_builder.h"
 #include "jobs/train/cutoff_builder.h"
 #include "jobs/train/fingerprint_builder.h"
 #include "jobs/train/leaf_sums.h"
@@ -67,6 +68,15 @@ class TrainProgram final : public StagedProgram {
       add_stage([this, scope] { return create_cutoff_step(scope); },
                 [this](const ResultEntries& decision) { cutoffs_->apply_decision(decision); });
     }
+    if (!context_.job->settings.constraints) return;
+    add_stage(
+        [this] {
+          return budget_.emplace(source_, freezing_.get_manifest(), strata_, tree_->get_tree())
+              .create_selection_step(kTreeEndProgress);
+        },
+        [this](const ResultEntries& decision) { budget_->apply_selection_decision(decision); });
+    add_stage([this] { return budget_->create_event_step(kTreeEndProgress); },
+              [this](const ResultEntries& decision) { budget_->apply_event_decision(decision); });
   }
 
   JobOutput build_output() override {
@@ -77,6 +87,7 @@ class TrainProgram final : public StagedProgram {
                   .settings = job.settings,
                   .nodes = build_policy_nodes(job.settings, strata_, *tree_->get_tree(), tree_->get_runner_ups()),
                   .cutoffs = cutoffs_->list_cutoffs()};
+    if (budget_) policy.allocation = budget_->build_allocation(policy.nodes);
     Bytes result = encode_policy(policy);
     const PolicyEntry entry{compute_sha256(result), context_.job_id};
     // A job's own manifest has each of its texts.
@@ -159,6 +170,7 @@ class TrainProgram final : public StagedProgram {
   std::optional<FixedTree> fixed_tree_;
   std::optional<TreeBuilder> tree_;
   std::optional<CutoffBuilder> cutoffs_;
+  std::optional<BudgetBuilder> budget_;
 };
 
 }  // namespace

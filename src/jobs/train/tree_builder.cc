@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "input/dataset.h"
+#include "model/constraint_settings.h"
 #include "model/job.h"
 #include "scoring/randomization/confounding.h"
 
@@ -47,6 +48,7 @@ ProgressRange TreeBuilder::advance_progress(double share) {
 std::unique_ptr<Step> TreeBuilder::create_confounding_step() {
   std::vector<const ManifestColumn*> columns;
   for (const JobColumn& column : job_.columns) {
+    if (column.name == get_rate_column(job_.settings)) continue;  // It is an outcome of the treatment.
     if (!column.is_feature || !are_roots_counted_) columns.push_back(manifest_.find_column(column.name));
   }
   return randomization_check_.create_confounding_step(get_tree(), std::move(columns), remaining_progress_.begin);

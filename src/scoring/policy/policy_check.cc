@@ -6,6 +6,7 @@
 #include "common/canonical_json.h"
 #include "common/hash.h"
 #include "model/split_rules.h"
+#include "scoring/budget/allocation.h"
 #include "scoring/cutoff/cutoff_objective.h"
 #include "scoring/split/criteria.h"
 #include "scoring/stratum.h"
@@ -117,6 +118,9 @@ std::string compute_counts_digest(Policy policy) {
     for (SplitRule& rule : node.runner_ups) rule = {};
   }
   for (PolicyCutoff& cutoff : policy.cutoffs) cutoff.threshold.reset();
+  if (policy.allocation) {
+    for (LeafAllocation& leaf : policy.allocation->leaves) leaf.threshold.reset();
+  }
   return compute_sha256(encode_policy(policy));
 }
 
@@ -147,6 +151,8 @@ void check_policy_counts(const Policy& policy) {
     const PolicyNode* node = policy.find_node(cutoff.node, cutoff.stratum);
     check_cutoff(policy, cutoff, strata.at(cutoff.stratum), node != nullptr ? node->get_totals() : totals);
   }
+  if (policy.allocation && !is_allocation_consistent(policy, create_strata(policy.settings, root_counts)))
+    throw_edited("allocation", "its treatments, values and usages contradict its counts or settings.constraints");
 }
 
 void check_policy_edges(const Policy& policy, const Manifest& manifest) {
@@ -157,6 +163,12 @@ void check_policy_edges(const Policy& policy, const Manifest& manifest) {
     if (!cutoff.threshold) continue;
     check_edge({.feature = get_cutoff_settings(policy, cutoff).score, .threshold = *cutoff.threshold}, manifest,
                describe_cutoff(cutoff));
+  }
+  for (size_t index = 0; policy.allocation && index < policy.nodes.size(); ++index) {
+    const std::optional<double> threshold = policy.allocation->leaves[index].threshold;
+    if (!threshold) continue;
+    check_edge({.feature = policy.settings.constraints->score.value(), .threshold = *threshold}, manifest,
+               "the allocation of " + describe_node(policy.nodes[index]));
   }
 }
 
