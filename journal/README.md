@@ -79,6 +79,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Reduction radix, and spilling against recomputing](reduction-radix.md)
 - [Teams](teams.md)
 - [The grid](grid.md)
+- [Shuffling blocks with little room](block-room.md)
 - [Requests between members](member-exchange.md)
 - [Routing rows whose columns other members hold](distributed-routing.md)
 - [Task stealing](task-stealing.md)
