@@ -159,6 +159,16 @@ TEST(GridTest, UsesTheGridOnLocalFilesOnlyOnceTheyArePrepared) {
   EXPECT_EQ(prepared.built_row_count, 0);
 }
 
+TEST(GridTest, LeavesLocalBlocksWithASlowHolder) {
+  SimulationOptions options = create_options(12, /*has_second_copies=*/false);
+  options.replica_count = 1;
+  SimulatedCluster cluster(prepare_blocks(options));
+  cluster.workers[5]->host_slowdown = 10;
+  measure_job(cluster);
+  EXPECT_TRUE(std::ranges::any_of(cluster.get_latest_plan()->get_content().slots(), &wire::Member::is_slow));
+  EXPECT_EQ(cluster.built_row_count, 0);
+}
+
 TEST(GridTest, ReturnsColumnGroupsToAWorkerThatRestartsWithItsDisk) {
   SimulationOptions options = prepare_blocks(create_options(48));
   options.job.step_count = 3;
