@@ -134,9 +134,4 @@ void write_sum_settings(const Settings& settings, nlohmann::json& document) {
     document["treatment"]["costs"][settings.treatment.values[index]] = format_rational(-settings.payoffs[index][0]);
 }
 
-void refuse_sums(const Settings& settings, std::string_view operation) {
-  if (!settings.sums) return;
-  throw_refused("cannot {}: the policy was trained with {}, which this command does not support", operation, kSumKeys);
-}
-
 }  // namespace exactsplit

@@ -25,7 +25,4 @@ void check_sum_settings(const JsonField& root, const Settings& settings);
 // Replaces and adds the keys of settings.sums in a policy's `settings` object.
 void write_sum_settings(const Settings& settings, nlohmann::json& document);
 
-// Throws kRefused if a policy with `settings` has sums, which `operation` does not support.
-void refuse_sums(const Settings& settings, std::string_view operation);
-
 }  // namespace exactsplit

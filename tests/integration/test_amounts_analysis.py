@@ -119,6 +119,11 @@ def test_label_policy_is_evaluated_on_the_named_columns(label_policy_path, tmp_p
     assert "A payoff is the amount in profit, minus the cost: a 15, b 12.5." in text and "ositive" not in text
 
 
+def test_refusal_of_logged_rows_names_the_option(label_policy_path, tmp_path):
+    process = run_command("evaluate", label_policy_path, write_rows(tmp_path, TRAINING_TABLE.to_pandas()), exit_code=2)
+    assert "pass --propensity COLUMN" in process.stderr
+
+
 def test_label_keeps_its_payoffs_with_propensities(label_policy_path, tmp_path):
     rows = create_logged_table(5000, seed=2).to_pandas().drop(columns="profit")
     result = read_json("evaluate", label_policy_path, write_rows(tmp_path, rows), "--propensity=propensity")

@@ -33,7 +33,8 @@ class FindingsText {
     const std::optional<std::string>& stratum = check_.strata.at(worst.stratum_index);
     return fmt::format(
         "cannot estimate uplift{}: treatment assignment depends on column {}, which also predicts the label, so it "
-        "confounds the treatment{}\n{}\n{} (--no-balance-check skips this check)\n",
+        "confounds the treatment{}\nif a column logs the probability of each row's treatment, pass --propensity "
+        "COLUMN\n{}\n{} (--no-balance-check skips this check)\n",
         format_stratum_suffix(stratum), quote_column(indices.front()), describe_other_columns(indices),
         advise_declaration(indices, "was recorded after the treatment"),
         format_allocation_advice(stratum.has_value(), {worst.has_times, worst.range}));
