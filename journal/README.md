@@ -13,6 +13,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Count encoding](count-encoding.md)
 - [The class layout and the statistic interface](statistic-interface.md)
 - [Amounts, weights and propensities as integer sums](sums.md)
+- [A policy's value on logged rows](logged-evaluation.md)
 - [Tile shape and shard state](tile-shape.md)
 - [The streamed pass](streamed-pass.md)
 - [Guessing the tree](speculation.md)
