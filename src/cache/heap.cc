@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "cache/memory_limit.h"
@@ -37,8 +38,14 @@ uint64_t measure_resident_bytes() {
   return resident_page_count * sysconf(_SC_PAGESIZE);
 }
 
+uint64_t compute_trim_threshold(uint64_t memory_limit) {
+  // A full cache takes more than 3/4 of a high limit. Each trim then costs the page faults of the tasks' next buffers.
+  constexpr uint64_t kMaxHeadroomBytes = 256 * kMebibyte;
+  return memory_limit - std::min(memory_limit / 4, kMaxHeadroomBytes);
+}
+
 void trim_heap_near_limit(uint64_t memory_limit) {
-  if (measure_resident_bytes() > memory_limit / 4 * 3) malloc_trim(0);
+  if (measure_resident_bytes() > compute_trim_threshold(memory_limit)) malloc_trim(0);
 }
 
 }  // namespace exactsplit

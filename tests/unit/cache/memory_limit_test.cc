@@ -5,6 +5,7 @@
 #include <future>
 
 #include "cache/cache.h"
+#include "cache/heap.h"
 
 namespace exactsplit {
 namespace {
@@ -53,6 +54,11 @@ TEST(MemoryLimitTest, ScratchBufferWaitsWhileOthersTakeQuarterOfCache) {
   EXPECT_EQ(cache.get_statistics().reserved_bytes, kScratchBytes);
   expect_allocation_waits_for(job_cache, std::move(second_buffer));
   EXPECT_EQ(cache.get_statistics().reserved_bytes, 0);
+}
+
+TEST(MemoryLimitTest, TrimsHeapOnlyNearHighLimit) {
+  EXPECT_EQ(compute_trim_threshold(128 * kMebibyte), 96 * kMebibyte);
+  EXPECT_EQ(compute_trim_threshold(6144 * kMebibyte), 5888 * kMebibyte);
 }
 
 TEST(MemoryLimitTest, OnlyOneScratchBufferExistsWhileCacheIsFull) {
