@@ -70,10 +70,11 @@ struct JobBlocks::Implementation {
     if (insertion.is_new) written_bytes += content->size();
   }
 
-  // A preparation uses each block once, and filling the memory costs page faults.
+  // Filling the memory costs page faults. A preparation pays for them, or else the first search would take twice as
+  // long (journal/grid-on-machines.md). A temporary worker exits before that search.
   SharedBuffer keep_block(const BlockKey& key, const SharedBuffer& content, BlockMemory memory) {
-    return memory == BlockMemory::kKeep && !usage.is_preparation ? cache.keep_buffer(get_cache_key(key), content)
-                                                                 : content;
+    const bool is_last_use = usage.is_preparation && store->is_temporary();
+    return memory == BlockMemory::kKeep && !is_last_use ? cache.keep_buffer(get_cache_key(key), content) : content;
   }
 
   // Also repeats a write that was omitted, or whose block was evicted.

@@ -33,8 +33,10 @@ BlockKey create_key(const std::string& stripe, size_t index, const std::string& 
 }
 
 struct TestWorker {
-  explicit TestWorker(const BlockStoreOptions& options)
-      : cache({.memory_bytes = 1, .disk_bytes = options.disk_bytes, .directory = options.owner.cache_directory}),
+  explicit TestWorker(const BlockStoreOptions& options, uint64_t cache_bytes = 1)
+      : cache({.memory_bytes = cache_bytes,
+               .disk_bytes = options.disk_bytes,
+               .directory = options.owner.cache_directory}),
         store(options, cache) {}
 
   Cache cache;
@@ -154,6 +156,13 @@ TEST_P(BlockStoreTest, KeepsStablePartOfCyclicScanInAnyOrder) {
   for (const bool is_reversed : {false, true, false})
     EXPECT_EQ(TestJob(worker).scan_blocks("s", 3 * kCapacity, "a", is_reversed), kCapacity);
   EXPECT_LE(measure_cluster_blocks(options_.owner), options_.disk_bytes);
+}
+
+TEST_P(BlockStoreTest, FirstSearchFindsPreparedBlocksInMemory) {
+  TestWorker worker(options_, 16 * kMebibyte);
+  TestJob(worker, /*is_preparation=*/true).scan_blocks("s", 20);
+  EXPECT_EQ(TestJob(worker).scan_blocks("s", 20), 20);
+  EXPECT_EQ(worker.store.get_statistics().read_bytes, 0);
 }
 
 TEST_P(BlockStoreTest, ReplacesLeastRecentlyUsedRowsAtOnce) {
