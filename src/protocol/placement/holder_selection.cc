@@ -12,7 +12,7 @@ namespace {
 
 constexpr double kBlockBytesPerCell = 1.4;
 // Second copies leave this part of a worker's room to new files and other inputs.
-constexpr double kSpareRoomFraction = 0.2;
+constexpr double kSpareRoomFraction = 0.05;
 // Speeds within this factor of the median count as equal, because they change as much within a job.
 constexpr double kSpeedNoise = 1.25;
 constexpr double kMaxSpeedRatio = 3;

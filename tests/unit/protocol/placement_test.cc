@@ -158,7 +158,7 @@ TEST(PlacementTest, GivesTheLastColumnGroupsSecondHoldersAsFarAsThereIsRoom) {
   PlanRequest request = create_request(10, 25'000'000, 2000);
   constexpr uint64_t kFirstCopyBytes = uint64_t{25'000'000} * 200 * 14 / 10;
   for (PlanCandidate& candidate : request.candidates)
-    candidate.reply.mutable_blocks()->set_capacity_bytes(kFirstCopyBytes * 18 / 10);
+    candidate.reply.mutable_blocks()->set_capacity_bytes(kFirstCopyBytes * 15 / 10);
   const PlanPointer plan = build_plan(request).plan;
   for (Incarnation worker = 1; worker <= 10; ++worker) EXPECT_NEAR(count_held_groups(*plan, worker, true), 10, 1);
   EXPECT_EQ(plan->list_holders(0, 0).size(), 1);
