@@ -9,7 +9,7 @@ namespace exactsplit {
 namespace {
 
 // With fewer rows, noise decides most splits of realistic data. With fewer features, a fifth of them omits winners.
-constexpr uint64_t kMinRowCount = uint64_t{1} << 26;
+constexpr uint64_t kMinRowCount = 50'000'000;
 constexpr size_t kMinFeatureCount = 400;
 // The counters of more than 32 leaves overflow the CPU's cache.
 constexpr uint32_t kMaxLevelCount = 5;
