@@ -143,8 +143,12 @@ std::optional<PieceBlock> BlockTable::find_block(RowRange shard, const Piece& pi
 
 void BlockTable::prefetch_block(const Piece& piece, const BlockColumn& column) const {
   for (const bool is_complete : {true, false}) {
-    if (const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete))
-      return context_.blocks->prefetch_block(get_key(piece, *rows, column, is_complete));
+    const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete);
+    if (!rows) continue;
+    // Nobody would take the prefetch of a pinned block, and it would delay those that follow.
+    if (const BlockKey key = get_key(piece, *rows, column, is_complete); !find_import(key))
+      context_.blocks->prefetch_block(key);
+    return;
   }
 }
 

@@ -23,6 +23,7 @@ constexpr size_t kCounterBytesPerRow = 8;
 constexpr uint32_t kMaxNarrowPlaneCount = 8;
 // A builder's requests for its next shards may have replies of up to this share of the cache.
 constexpr uint64_t kPrefetchCacheDivisor = 32;
+constexpr uint64_t kAnchorBitCount = 16;
 
 // The class and the node of each row of a shard, from which segments are built.
 class RowKeys {
@@ -171,7 +172,6 @@ class NodeCounter::Builder final : public PartialBuilder {
 
   std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) override {
     prefetch_row_state(shard);
-    if (column_sums_ != nullptr) column_sums_->prefetch_anchors(shard, next_shard, columns_);
     block_fetcher_.request_blocks(shard, next_shard);
     const BinSource& source = owner_.source_;
     const bool is_last = next_shard.empty();
@@ -207,7 +207,8 @@ class NodeCounter::Builder final : public PartialBuilder {
   // The shards' members then work at the same time, and while this thread counts.
   void prefetch_row_state(RowRange shard) {
     const JobContext& context = owner_.source_.get_context();
-    const uint64_t bits_per_row = 2 + owner_.router_.get_tree_paths().get_plane_count();
+    const uint64_t bits_per_row =
+        2 + owner_.router_.get_tree_paths().get_plane_count() + (column_sums_ != nullptr ? kAnchorBitCount : 0);
     const size_t window_size = std::max<uint64_t>(
         2, context.cluster.cache_bytes / kPrefetchCacheDivisor * 8 / (bits_per_row * context.cluster.shard_rows));
     if (const auto position = std::ranges::find(requested_shards_, shard); position != requested_shards_.end())
@@ -218,6 +219,7 @@ class NodeCounter::Builder final : public PartialBuilder {
       if (context.cluster.worker_count > 1 &&
           !context.cache->contains_entry(owner_.get_segments_key(next_shard, nodes_)))
         owner_.router_.prefetch_rows(next_shard, needs_leaves(nodes_));
+      if (column_sums_ != nullptr) column_sums_->prefetch_anchors(next_shard, {}, columns_);
     }
   }
 
