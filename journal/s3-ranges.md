@@ -15,22 +15,23 @@ Loading inside the first tile's shards was rejected unbuilt: one shard of all co
 give way to another job or show progress. Tiles of all columns would need all columns' tables in memory.
 
 **Measurements.** `bench/s3_ranges.py` on 2.4M x 120 realistic rows (0.96 GB), MinIO over HTTPS, two workers of 512 MiB, three alternating runs with equal
-digests. The machine's load average was about 150, so seconds are rough. The grid's width of 2 was forced.
+digests. The machine's load average was 60 or more, so seconds are rough. The grid's width of 2 was forced.
 
 | Files | Run | Requests | kB a request | MB | Seconds |
 |---|---|---|---|---|---|
-| 120 of 20,000 rows | Release 0.5.0 | 2,259 to 2,312 | 415 to 425 | 959 | 6.4 to 10.6 |
-| | By rows | 736 to 971 | 1,003 to 1,305 | 960 to 974 | 4.9 to 6.3 |
-| | Grid | 1,503 to 2,049 | 564 to 701 | 1,053 to 1,156 | 7.1 to 8.5 |
-| 4, which need no loader | Release 0.5.0 | 294 | 3,255 | 957 | 3.5 to 3.7 |
-| | By rows | 331 | 2,895 | 958 | 3.5 to 3.8 |
-| | Grid | 427 to 549 | 1,976 to 2,308 | 986 to 1,085 | 4.3 to 4.6 |
+| 120 of 20,000 rows | Release 0.5.0 | 2,253 to 2,312 | 420 | 959 | 4.6 to 5.2 |
+| | By rows | 736 | 1,305 | 960 | 3.6 |
+| | Grid | 1,245 to 1,274 | 780 | 988 | 3.8 to 4.1 |
+| 4, which need no loader | Release 0.5.0 | 292 | 3,277 | 957 | 2.6 to 2.9 |
+| | By rows | 331 | 2,895 | 958 | 2.4 to 3.2 |
+| | Grid | 424 to 449 | 2,197 to 2,324 | 986 | 2.5 to 2.9 |
 
 Each worker's share among 600 is 8.3 requests a second. With that rate and 1 GiB, one run on the 120 files took 102 s and 1,445 requests without the loader, and
-50 s and 559 with it. The forced grid took 120 s for 1,381 requests and 1,320 MB; I did not find where its further bytes come from. Adjacent column groups were not measured alone.
+50 s and 559 with it. The forced grid took 98 s and 1072. Adjacent column groups were not measured alone.
 
 I had not expected stealing to matter. But a thief reads columns that its victim loads anyway, and runs by rows had up to 1,211 requests until a loading member refused thieves.
-So only a new plan helps a slow member in that pass.
+In the grid, members also ask their partners without a backlog in a heartbeat, which bypassed that refusal: up to 2,049 requests, and 120 s at the low rate.
+On S3 the victim now also refuses the request itself. So only a new plan helps a slow member in that pass.
 
 A stripe of 2,000 columns has 1.7 GB, so a worker of 6 GiB should need about 4 requests for each file of 130 MB, and 3 for its footer, label and treatment. That estimate
 gives 5 minutes for 200,000 files at 5,000 a second. Ranges of whole files would need smaller stripes, or blocks that are written in parts.

@@ -6,6 +6,14 @@
 #include "protocol/reduction/coverage.h"
 
 namespace exactsplit {
+namespace {
+
+// A thief would share the limit on the request rate, or read columns that this member must still read for its cache.
+bool refuses_thieves(const wire::MemberStatistics& statistics) {
+  return statistics.is_input_throttled() || statistics.is_filling_cache();
+}
+
+}  // namespace
 
 Participant::Participant(ParticipantOptions options)
     : state_{.options = std::move(options)}, proposer_(std::in_place, state_, join_policy_) {}
@@ -159,11 +167,8 @@ void Participant::send_heartbeats() {
   wire::Heartbeat heartbeat;
   monitor_->check_progress(sequencer_->has_pending_task() || saver_.is_storing_output(), heartbeat);
   if (const TileReducer* reducer = get_reducer()) {
-    // A thief would share the limit on the request rate, or read columns that this member must still read for its
-    // cache.
-    const wire::MemberStatistics statistics = state_.options.collect_statistics();
-    const bool refuses_thieves = statistics.is_input_throttled() || statistics.is_filling_cache();
-    heartbeat.set_backlog_seconds(refuses_thieves ? 0 : static_cast<float>(reducer->estimate_backlog()));
+    const bool hides_backlog = refuses_thieves(state_.options.collect_statistics());
+    heartbeat.set_backlog_seconds(hides_backlog ? 0 : static_cast<float>(reducer->estimate_backlog()));
   }
   links_->send_heartbeats(state_.history.get_step_index(), std::move(heartbeat), state_.now);
 }
@@ -280,6 +285,11 @@ void Participant::handle_epoch_message(ReceivedMessage received) {
   if (is_from_plan(message, *state_.plan)) {
     if (const auto sender = state_.plan->find_slot(received.sender.incarnation); sender && message.has_heartbeat()) {
       monitor_->get_pace_monitor().record_peer_speed(*sender, message.heartbeat().speed());
+    }
+    // Members of a row group also ask without a backlog in a heartbeat. On S3, a thief's requests would be small.
+    if (message.has_steal_request() && state_.plan->get_content().job().request_seconds() > 0 &&
+        refuses_thieves(state_.options.collect_statistics())) {
+      received.message.mutable_steal_request()->set_max_task_count(0);
     }
     sequencer_->handle_message(std::move(received));
   } else if (message.epoch() == state_.get_epoch() && state_.plan->find_slot(received.sender.incarnation)) {
