@@ -10,6 +10,7 @@
 #include "blocks/block_archive.h"
 #include "blocks/job_blocks.h"
 #include "common/canonical_json.h"
+#include "common/even_runs.h"
 #include "common/io_task_runner.h"
 #include "input/dataset.h"
 #include "input/io/read_statistics.h"
@@ -293,8 +294,15 @@ std::unique_ptr<Step> create_second_copy_step(const BinSource& source,
                                               const std::vector<const ManifestColumn*>& columns, double fraction,
                                               ProgressRange progress) {
   std::vector<PrepareTile> tiles = plan_prepare_tiles(source.get_context(), columns, /*is_second_copy=*/true);
+  const uint32_t width = source.get_context().cluster.row_group_width;
+  // On S3 each holder has one run of column groups, whose end it counts last.
+  if (source.get_context().dataset->is_remote()) {
+    std::ranges::stable_sort(tiles, {}, [width, count = tiles.size()](const PrepareTile& tile) {
+      return compute_run_offset(tile.layout.group_index, count, width);
+    });
+  }
   tiles.erase(tiles.begin(), tiles.end() - static_cast<ptrdiff_t>(fraction * static_cast<double>(tiles.size())));
-  if (tiles.empty() || source.get_context().cluster.row_group_width == 1) return nullptr;
+  if (tiles.empty() || width == 1) return nullptr;
   return std::make_unique<PrepareStep>(source, columns, std::move(tiles), "", progress);
 }
 
