@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "input/cells/value_text.h"
+#include "input/io/file_memo.h"
 #include "input/parquet/parquet_footer.h"
 #include "input/paths/file_uri.h"
 #include "input/synthetic/synthetic_table.h"
@@ -14,12 +15,20 @@ namespace {
 std::vector<std::string> read_column_names(const InputStorage& storage, const InputFile& file) {
   if (file.uri.starts_with(kSyntheticScheme))
     return create_synthetic_table(parse_synthetic_uri(file.uri))->get_column_names();
-  const FileStatus status =
-      is_local_uri(file.uri) ? fetch_file_status(file.uri, storage) : FileStatus{file.version, file.size_bytes};
-  const std::unique_ptr<FileReader> reader = open_file(file.uri, status, storage);
-  ParquetFooter footer;
-  reader->run_with_version_check([&] { footer = read_parquet_footer(*reader); });
-  return footer.schema->names.get_names();
+  const auto read_names = [](const FileReader& reader) {
+    return read_parquet_footer(reader).schema->names.get_names();
+  };
+  if (is_local_uri(file.uri)) {
+    // The other results of an inspection are memoized too, so an unchanged copy yields one inventory, even if its disk
+    // later returns other bytes. Replication and the readers detect that.
+    constexpr size_t kMaxEntryCount = 8;
+    static FileMemo<std::vector<std::string>> memo(kMaxEntryCount);
+    return memo.find_or_compute(file.uri, fetch_file_status(file.uri, storage), storage, {}, read_names);
+  }
+  const std::unique_ptr<FileReader> reader = open_file(file.uri, {file.version, file.size_bytes}, storage);
+  std::vector<std::string> names;
+  reader->run_with_version_check([&] { names = read_names(*reader); });
+  return names;
 }
 
 }  // namespace

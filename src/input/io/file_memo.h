@@ -23,6 +23,8 @@ inline std::atomic<uint64_t> file_memo_memory_limit = UINT64_MAX;
 template <typename Value>
 class FileMemo {
  public:
+  explicit FileMemo(size_t max_entry_count = 100'000) : max_entry_count_(max_entry_count) {}
+
   // Returns the value for the version in `status`. Concurrent callers wait for one call of `compute`, whose result may
   // depend only on the file and on `options_key`. If it refuses a remote file, it is called again with refetched bytes.
   // Its reads are added to `counters`, if that is set.
@@ -53,7 +55,6 @@ class FileMemo {
   }
 
  private:
-  static constexpr size_t kMaxEntryCount = 100'000;
   // For strings, that is about one entry for each file that a job can have, because a digest's miss reads a whole file.
   static constexpr uint64_t kLimitBytesPerEntry = uint64_t{std::is_same_v<Value, std::string> ? 8 : 64} << 10;
 
@@ -76,7 +77,7 @@ class FileMemo {
   std::shared_ptr<Entry> get_entry(const std::string& key) {
     const std::lock_guard lock(mutex_);
     if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
-    if (entries_.size() >= std::min(kMaxEntryCount, file_memo_memory_limit / kLimitBytesPerEntry + 1)) {
+    if (entries_.size() >= std::min(max_entry_count_, file_memo_memory_limit / kLimitBytesPerEntry + 1)) {
       entries_.erase(entries_.find(*keys_by_age_.front()));
       keys_by_age_.pop_front();
     }
@@ -85,6 +86,7 @@ class FileMemo {
     return entry->second;
   }
 
+  const size_t max_entry_count_;
   std::mutex mutex_;
   std::unordered_map<std::string, std::shared_ptr<Entry>> entries_;
   std::deque<const std::string*> keys_by_age_;
