@@ -5,6 +5,7 @@ import json
 import os
 import resource
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -238,6 +239,19 @@ def test_concurrent_large_documents_are_refused_or_parsed_in_turn(deployment, pa
             assert {response.status for response in responses} - {503} == {400}
             message = next(response.document["error"] for response in responses if response.status == 400)
             assert ("need --memory-limit" in message) == (size == 16 * MEBIBYTE)
+
+
+def test_slow_client_receives_refusal_of_large_document(deployment):
+    def generate_body():
+        for _ in range(16):
+            yield b" " * MEBIBYTE
+            time.sleep(0.2)
+
+    with start_checked_worker(deployment, 64) as worker:
+        headers = worker.authorization | {"Content-Length": 16 * MEBIBYTE}
+        response = worker.send_request("POST", "/v1/manifests", generate_body(), headers)
+        assert response.status == 413
+        assert "Content-Length" in response.document["error"]
 
 
 def open_stalled_connection(deployment, worker, content):

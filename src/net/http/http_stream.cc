@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::chrono::seconds kHandshakeTimeout{10};  // Also for the first byte.
 constexpr std::chrono::seconds kTransferTimeout{30};   // For each read and write.
-constexpr std::chrono::seconds kLingerTimeout{1};
+constexpr std::chrono::seconds kLingerTimeout{30};     // For the rest of a refused upload.
+constexpr std::chrono::seconds kLingerIdleTimeout{5};
 constexpr size_t kDiscardSize = size_t{16} << 10;
 
 }  // namespace
@@ -62,7 +63,8 @@ void HttpStream::close_output() { socket_.shutdown(TcpSocket::shutdown_send); }
 asio::awaitable<void> HttpStream::shut_down() {
   close_output();
   const Clock::time_point deadline = Clock::now() + kLingerTimeout;
-  for (Bytes input; Clock::now() < deadline; input.clear()) co_await append_input(input, kDiscardSize, deadline);
+  for (Bytes input; Clock::now() < deadline; input.clear())
+    co_await append_input(input, kDiscardSize, std::min(deadline, Clock::now() + kLingerIdleTimeout));
 }
 
 std::function<bool()> HttpStream::create_close_detector() {
