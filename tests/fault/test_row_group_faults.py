@@ -30,6 +30,12 @@ def add_grid_nodes(cluster):
     return cluster.add_nodes(6, "--reduction-radix", 3)
 
 
+def find_member(cluster, nodes):
+    """Returns the first of `nodes` in the latest plan, or None. An evicted node has nothing to drain."""
+    message = f"epoch={cluster.find_latest_epoch()} begins"
+    return next((node for node in nodes if message in node.read_log()), None)
+
+
 @pytest.mark.parametrize("inject_fault", NODE_FAULTS)
 @pytest.mark.parametrize("point", POINTS)
 def test_result_is_exact_after_holder_fails(tmp_path, runner_up_case, point, inject_fault):
@@ -43,7 +49,9 @@ def test_result_is_exact_after_holders_restart_in_turn(tmp_path, runner_up_case,
     with FaultCluster(tmp_path, "proxy") as cluster:
         nodes = add_grid_nodes(cluster)
         with suspend_job(cluster, runner_up_case, *POINTS[point]) as (job, _):
-            for node in nodes[:4]:
+            for _ in range(4):
+                node = wait_until(lambda: find_member(cluster, nodes))
+                nodes.remove(node)
                 with stop_nodes([node], signal.SIGTERM):
                     wait_until(lambda address=node.address: f"{address} drains" in cluster.read_logs())
                 wait_until(lambda log_path=node.worker.log_path: "phase=" + POINTS[point][0] in log_path.read_text())
