@@ -32,7 +32,7 @@ def run_preparation(options):
 
     prepare_workload(options.directory, options.long_rows)
     if options.revisions:
-        prepare_revisions(options.directory / REVISION_DIRECTORY_NAME)
+        prepare_revisions(options.directory / REVISION_DIRECTORY_NAME, has_separate_stripes=True)
 
 
 def create_client(options):

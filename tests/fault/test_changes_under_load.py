@@ -27,7 +27,7 @@ MAX_JOB_COUNT = 600  # About one job in 30 finds most of its bins cached, by cha
 @pytest.fixture(scope="module")
 def revision_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("revisions")
-    prepare_revisions(directory)
+    prepare_revisions(directory, has_separate_stripes=True)
     return directory
 
 

@@ -16,6 +16,7 @@ from promise_check.revisions import FREEZING_REVISION, REVISION_INDEX_NAME
 from promise_check.workload import Case
 
 PART_ROW_COUNT = 5001  # No file begins at a multiple of the bins' chunk size.
+STRIPE_ROW_COUNT = 33_001  # A directory with this many rows has its own stripe.
 UNKNOWN_VALUES = {"maybe": 3}
 # The part that each file holds, by the file's index. All numbered parts have one size in bytes.
 REVISIONS = {
@@ -30,10 +31,10 @@ REVISIONS = {
 }
 
 
-def write_parts(directory, has_offset_index):
+def write_parts(directory, part_row_count, has_offset_index):
     """Returns the job without its input."""
     random = np.random.default_rng(6)
-    table = create_wide_table(random, random.normal(size=(24, 8 * PART_ROW_COUNT)).astype(np.float32), 2, 12)
+    table = create_wide_table(random, random.normal(size=(24, 8 * part_row_count)).astype(np.float32), 2, 12)
     table = table.drop_columns("channel").append_column("channel", [random.choice(["web", "app"], len(table))])
     parts = dict(enumerate(split_evenly(table, 8)))
     parts["short"] = parts[7].slice(0, 1777)
@@ -47,18 +48,23 @@ def write_parts(directory, has_offset_index):
     return create_wide_job(table, "euclidean", max_depth=3, min_leaf_rows=200)
 
 
-def prepare_revisions(directory, has_offset_index=False):
+def prepare_revisions(directory, has_offset_index=False, has_separate_stripes=False):
+    """With `has_separate_stripes`, a changed file invalidates no blocks of the others."""
     directory.mkdir(parents=True, exist_ok=True)
-    job = write_parts(directory, has_offset_index)
+    job = write_parts(directory, STRIPE_ROW_COUNT if has_separate_stripes else PART_ROW_COUNT, has_offset_index)
+    name_format = "part{}/rows.parquet" if has_separate_stripes else "part{}.parquet"
     revisions, cases = {}, []
     with tempfile.TemporaryDirectory() as scratch_directory:
         for name, parts in REVISIONS.items():
-            files = {f"part{index}.parquet": f"{part}.parquet" for index, part in enumerate(parts) if part is not None}
+            files = {
+                name_format.format(index): f"{part}.parquet" for index, part in enumerate(parts) if part is not None
+            }
             row_count = sum(pyarrow.parquet.read_metadata(directory / part).num_rows for part in files.values())
             data_directory = Path(scratch_directory, name, "data")
             job["input"] = {"paths": [str(data_directory)], "expected_row_count": row_count}
             job_path = write_job(data_directory.parent, job)
             for file_name, part_name in files.items():
+                (data_directory / file_name).parent.mkdir(exist_ok=True)
                 shutil.copy(directory / part_name, data_directory / file_name)
             options = ["--manifest-input", Path(scratch_directory, FREEZING_REVISION, "data")]
             policy = run_reference(job_path, *(options if "manifest" in job else []))
