@@ -21,7 +21,7 @@ CASE_NAMES = ["even_files", "strata_with_guess", "wide_with_ties", "synthetic_wi
 CONFIGURATIONS = [("proxy", "shared"), ("direct", "local"), ("tls", "s3")]
 JOB_COUNT = 120  # For each configuration.
 REUSING_JOB_COUNT = 5
-MAX_JOB_COUNT = 600  # About one job in 30 finds most of its bins cached, by chance.
+MAX_JOB_COUNT = 600  # About one job in 7 finds most of its bins cached, by chance.
 
 
 @pytest.fixture(scope="module")

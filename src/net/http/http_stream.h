@@ -33,7 +33,7 @@ class HttpStream {
   // The client reads the end of the stream after the written bytes.
   void close_output();
 
-  // Ends the output, and discards input for a short time: closing a socket with unread input resets the connection,
+  // Ends the output, and discards input while it arrives: closing a socket with unread input resets the connection,
   // which can discard the response before the client reads it.
   asio::awaitable<void> shut_down();
 
