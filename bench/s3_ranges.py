@@ -14,7 +14,7 @@ from measurement import create_parser
 from minio_server import run_minio
 
 
-def measure_search(name: str, runner: JobRunner, job: Path, worker_count: int, width: int | None) -> str:
+def measure_search(name: str, runner: JobRunner, job: Path, worker_count: int, width: int | None) -> str | None:
     """Print the search's costs, and return its digest."""
     os.environ["EXACTSPLIT_PARAMETERS"] = json.dumps({"row_group_width": width} if width else {})
     sample = runner.time_job(job, "--workers", worker_count)
