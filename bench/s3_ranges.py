@@ -53,7 +53,7 @@ def main() -> None:
         print("| Run | Seconds | CPU seconds | Requests | MB | kB a request |\n" + "|---" * 6 + "|")
         digests = {measure_search(*run) for _ in range(arguments.repeats) for run in runs}
     if len(digests) != 1:
-        raise SystemExit(f"the policies differ: {sorted(digests)}")
+        raise SystemExit(f"the policies differ: {digests}")
 
 
 if __name__ == "__main__":

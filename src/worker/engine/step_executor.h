@@ -93,7 +93,6 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::shared_ptr<const AnnounceTiles> announcement_;
   uint64_t next_planned_task_index_ = 0;  // Earlier tasks of read_plan_ have started or were skipped.
 
-
   std::mutex read_plan_mutex_;
   std::shared_ptr<ReadPlan> read_plan_;        // Of announcement_. Tasks are numbered by tile, and then by shard.
   std::shared_ptr<BlockLoader> block_loader_;  // Of announcement_, if the input is on S3.
