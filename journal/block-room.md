@@ -30,8 +30,8 @@ Four workers on one busy machine, 1M x 96 in local files, 137 MB of blocks that 
 | 1.15 | 80, 0 | 99, 102 | 0.75, 0.68 | 0 (by rows), 0 |
 | 4 | 0, 0 | 204, 120 | 1.18, 0.69 | 0, 0 |
 
-A preparation also no longer fills the memory cache, whose page faults took 35% of a core on the cluster, and an export allocates its reply once.
-Neither was measured by itself. The first search after it therefore reads its blocks from the disk.
+An export now allocates its reply once, which I did not measure by itself. Keeping a preparation out of the memory cache, whose page faults took 35% of a
+core, was a mistake: on the cluster the next search then took 43 to 47 s, against 19 to 22 s with a warm cache.
 
 ## Limits
 
