@@ -6,9 +6,11 @@
 #include <cstring>
 #include <mutex>
 #include <string>
+#include <unordered_set>
 
 #include "blocks/block_archive.h"
 #include "blocks/block_store.h"
+#include "common/hash.h"
 
 namespace exactsplit {
 namespace {
@@ -30,14 +32,14 @@ struct Recording {
 
 thread_local Recording* current_recording = nullptr;
 
-// `new_content` is null for a block that existed.
-void record_block(const BlockKey& key, uint64_t size_bytes, const SharedBuffer& new_content = nullptr) {
+// `new_content` is set for a block that is being inserted.
+void record_block(const BlockKey& key, uint64_t size_bytes, bool is_new, const SharedBuffer& new_content = nullptr) {
   if (current_recording == nullptr) return;
   std::vector<RecordedBlock>& blocks = current_recording->blocks;
   auto block = std::ranges::find_if(blocks, [&](const RecordedBlock& other) {
     return other.key.column == key.column && other.key.stripe == key.stripe;
   });
-  if (block == blocks.end()) block = blocks.insert(block, {key, size_bytes});
+  if (block == blocks.end()) block = blocks.insert(block, {key, size_bytes, is_new});
   if (new_content) *block = {key, size_bytes, true, current_recording->keeps_contents ? new_content : nullptr};
 }
 
@@ -105,6 +107,18 @@ struct JobBlocks::Implementation {
                            : !is_memory_only() && cache.can_keep_on_disk(size_bytes);
   }
 
+  void mark_block_new(const BlockKey& key) {
+    if (!usage.is_preparation) return;
+    const std::lock_guard lock(new_keys_mutex);
+    new_key_checksums.insert(compute_checksum(get_cache_key(key).name));
+  }
+
+  void record_existing_block(const BlockKey& key, uint64_t size_bytes) {
+    if (current_recording == nullptr) return;
+    const std::lock_guard lock(new_keys_mutex);
+    record_block(key, size_bytes, new_key_checksums.contains(compute_checksum(get_cache_key(key).name)));
+  }
+
   std::shared_ptr<BlockArchive> get_archive() {
     const std::lock_guard lock(archive_mutex);
     return archive;
@@ -125,6 +139,8 @@ struct JobBlocks::Implementation {
   InputLabel label;
   bool has_other_holders = false;
   BlockUsage usage;
+  std::mutex new_keys_mutex;
+  std::unordered_set<uint64_t> new_key_checksums;  // Of the blocks that a preparation has inserted in any step.
   std::mutex archive_mutex;
   std::shared_ptr<BlockArchive> archive;
   std::atomic<Clock::rep> waited_ticks = 0;
@@ -178,7 +194,8 @@ SharedBuffer JobBlocks::insert_block(const BlockKey& key, Buffer content, BlockM
     kept = job.cache.insert_buffer(get_cache_key(key), std::move(content),
                                    job.is_memory_only() ? SpillPolicy::kNever : SpillPolicy::kAllowed);
   }
-  record_block(key, kept->size(), kept);
+  job.mark_block_new(key);
+  record_block(key, kept->size(), /*is_new=*/true, kept);
   return kept;
 }
 
@@ -197,7 +214,7 @@ SharedBuffer JobBlocks::find_block(const BlockKey& key, BlockMemory memory) {
   if (!content && job.get_archive()) content = job.find_local_block(key, memory);
   if (!content) return nullptr;
   job.read_bytes += content->size();
-  record_block(key, content->size());
+  job.record_existing_block(key, content->size());
   return content;
 }
 
@@ -214,7 +231,7 @@ void JobBlocks::prefetch_block(const BlockKey& key) {
 
 bool JobBlocks::contains_block(const BlockKey& key) {
   if (const std::optional<uint64_t> size_bytes = implementation_->use_stored_block(key)) {
-    record_block(key, *size_bytes);
+    implementation_->record_existing_block(key, *size_bytes);
     return true;
   }
   if (current_recording != nullptr) return find_block(key) != nullptr;
@@ -225,6 +242,10 @@ void JobBlocks::erase_block(const BlockKey& key) {
   Implementation& job = *implementation_;
   job.cache.erase_entry(get_cache_key(key));
   if (job.store != nullptr) job.store->erase_block(key);
+  if (current_recording == nullptr) return;
+  std::erase_if(current_recording->blocks, [&](const RecordedBlock& block) {
+    return block.key.column == key.column && block.key.stripe == key.stripe;
+  });
 }
 
 void JobBlocks::announce_stripe(const std::string& stripe) {

@@ -262,8 +262,9 @@ void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& colum
   const RowRange rows = join_rows(shard, read.indices);
   RangeSet unverified_offsets;
   RowPredicate is_ignored = ignore_filtered_rows(context_, shard.shard, rows, &unverified_offsets);
-  // A read skips row groups only for a predicate of the type FilteredRows.
-  if (is_ignored && !read.may_skip_rows) is_ignored = [is_ignored](uint64_t offset) { return is_ignored(offset); };
+  // A read skips row groups only for a predicate of the type FilteredRows, and a preparation must skip none.
+  if (is_ignored && context_.kind == "prepare")
+    is_ignored = [is_ignored](uint64_t offset) { return is_ignored(offset); };
   InputBinner input(cache_, std::move(targets));
   if (read.values != nullptr) {
     input.add_numbers(*read.values, NumericBinner(column.edges));
@@ -357,13 +358,21 @@ void BinSource::prepare_blocks(RowRange shard, const ManifestColumn& column) con
     return !blocks_.contains_block(piece, stored);
   };
   for (const Range run : list_missing_runs(*pieces, is_missing)) {
-    read_input(*pieces, *stored.column,
-               {.indices = run,
-                .needs_block = [](const Piece&) { return true; },
-                .consume_block = create_inserter(stored),
-                .may_skip_rows = false},
-               {});
+    read_input(
+        *pieces, *stored.column,
+        {.indices = run, .needs_block = [](const Piece&) { return true; }, .consume_block = create_inserter(stored)},
+        {});
   }
+}
+
+uint64_t BinSource::prorate_block_size(RowRange shard, const BlockKey& key, uint64_t size_bytes) const {
+  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  const auto piece = std::ranges::find(pieces->pieces, key.stripe, &Piece::stripe_digest);
+  if (piece == pieces->pieces.end() || key.column.ends_with(piece->format_rows(piece->rows))) return size_bytes;
+  const auto count_bytes_before = [&](uint64_t row) {
+    return size_bytes * (row - piece->stripe.begin) / piece->stripe.size();
+  };
+  return count_bytes_before(piece->rows.end) - count_bytes_before(piece->rows.begin);
 }
 
 bool BinSource::load_block(RowRange shard, RowRange rows, const ManifestColumn& column) const {
@@ -412,10 +421,7 @@ Bytes BinSource::export_blocks(RowRange shard, ColumnSpan columns) const {
       contents[piece.rows] = std::make_shared<Buffer>(std::move(content));
     };
     for (const Range run : runs)
-      read_input(
-          *pieces, *stored.column,
-          {run, [](const Piece&) { return true; }, add_block, nullptr, /*may_skip_rows=*/context_.kind != "prepare"},
-          {});
+      read_input(*pieces, *stored.column, {run, [](const Piece&) { return true; }, add_block}, {});
     for (const auto& [rows, content] : contents) blocks.push_back(content);
   }
   return encode_blocks(blocks);
@@ -476,6 +482,8 @@ void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) co
 }
 
 void BinSource::insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const {
+  // `values` lacks the filtered rows, which the blocks of a preparation must have.
+  if (context_.kind == "prepare" && !context_.job->settings.filter.empty()) return;
   if (!is_caching_cheaper_ || has_blocks(shard, column)) return;
   const BlockColumn stored = describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);

@@ -113,6 +113,8 @@ class BinSource {
   [[nodiscard]] bool has_blocks(RowRange shard, const ManifestColumn& column) const;
   // Builds and keeps the column's missing blocks, whatever the job's policy for keeping them is.
   void prepare_blocks(RowRange shard, const ManifestColumn& column) const;
+  // Returns the part of a block's `size_bytes` that the rows of `shard` account for.
+  [[nodiscard]] uint64_t prorate_block_size(RowRange shard, const BlockKey& key, uint64_t size_bytes) const;
   // Builds and keeps the column's block of `rows`, which are the shard's rows in one stripe. Returns false instead if
   // there is no room.
   [[nodiscard]] bool load_block(RowRange shard, RowRange rows, const ManifestColumn& column) const;
@@ -151,13 +153,12 @@ class BinSource {
   [[nodiscard]] static std::vector<Range> list_missing_runs(const ShardPieces& shard, const PieceFilter& is_missing);
   void read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const Output& output) const;
   // Reads the adjacent pieces with `indices`, and builds a block of each that `needs_block` accepts. The cells come
-  // from `values` if it is set. Unless `may_skip_rows`, it also reads the row groups without counted rows.
+  // from `values` if it is set. A preparation also reads the row groups without counted rows.
   struct InputRead {
     Range indices;
     PieceFilter needs_block;
     BlockConsumer consume_block;
     const NumericBatch* values = nullptr;
-    bool may_skip_rows = true;
   };
   void read_input(const ShardPieces& shard, const ManifestColumn& column, const InputRead& read,
                   const Output& output) const;

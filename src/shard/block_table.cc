@@ -20,13 +20,24 @@ Buffer copy_to_buffer(JobCache& cache, ByteView bytes) {
   return buffer;
 }
 
+// Set in the rules_checksum of a preparation. It reads all rows, so its blocks lack only invalid cells.
+constexpr uint64_t kPreparationBit = 1;
+
+uint64_t compute_rules_checksum(const JobContext& context) {
+  const uint64_t checksum = compute_checksum(compute_class_rules_digest(context));
+  return context.kind == "prepare" ? checksum | kPreparationBit : checksum & ~kPreparationBit;
+}
+
+// A search accepts the blocks of a preparation with its rules, but not the reverse.
+bool has_accepted_rules(const Block& block, uint64_t rules_checksum) {
+  const uint64_t checksum = block.get_description().rules_checksum;
+  return checksum == rules_checksum || checksum == (rules_checksum | kPreparationBit);
+}
+
 }  // namespace
 
 BlockTable::BlockTable(const JobContext& context, const PieceOrders& orders, bool is_small)
-    : context_(context),
-      orders_(orders),
-      is_small_(is_small),
-      rules_checksum_(compute_checksum(compute_class_rules_digest(context))) {}
+    : context_(context), orders_(orders), is_small_(is_small), rules_checksum_(compute_rules_checksum(context)) {}
 
 BlockColumn BlockTable::describe_column(const ManifestColumn& column) const {
   if (column.sha256.empty()) throw_internal("cannot name the blocks of column {:?}: it has no digest", column.name);
@@ -109,7 +120,8 @@ std::optional<PieceBlock> BlockTable::load_block(const Piece& piece, RowRange ro
 
 bool BlockTable::has_counted_bins(RowRange shard, const Piece& piece, const PieceBlock& found) const {
   const BlockDescription& description = found.block.get_description();
-  if (description.rules_checksum == rules_checksum_) return true;
+  if (has_accepted_rules(found.block, rules_checksum_)) return true;
+  if (context_.kind == "prepare") return false;
   const std::shared_ptr<const RowClasses> classes = get_row_classes(context_, shard);
   return std::ranges::all_of(description.unverified_rows.get_ranges(), [&](Range offsets) {
     const RowRange rows =
@@ -123,7 +135,11 @@ bool BlockTable::contains_block(const Piece& piece, const BlockColumn& column) c
   if (find_block_rows(piece, column, /*is_complete=*/true)) return true;
   const std::optional<RowRange> rows = find_block_rows(piece, column, /*is_complete=*/false);
   const std::optional<PieceBlock> found = rows ? load_block(piece, *rows, column, /*is_complete=*/false) : std::nullopt;
-  return found && found->block.get_description().rules_checksum == rules_checksum_;
+  if (!found) return false;
+  if (has_accepted_rules(found->block, rules_checksum_)) return true;
+  // A preparation replaces the block, and must neither count nor upload it.
+  if (context_.kind == "prepare") erase_content(get_key(piece, *rows, column, /*is_complete=*/false));
+  return false;
 }
 
 bool BlockTable::may_find_block(const Piece& piece, const BlockColumn& column) const {

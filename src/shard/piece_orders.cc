@@ -35,7 +35,7 @@ void check_order(const Piece& piece, const RowOrder& order) {
 }  // namespace
 
 bool has_counted_rows(const JobContext& context, RowRange shard, const Piece& piece) {
-  if (context.job->settings.filter.empty()) return true;
+  if (context.job->settings.filter.empty() || context.kind == "prepare") return true;
   if (piece.has_counted_rows == 0) {
     const std::shared_ptr<const RowClasses> classes = get_row_classes(context, shard);
     const bool has_rows =

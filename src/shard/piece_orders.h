@@ -18,7 +18,8 @@ namespace exactsplit {
 // Null stands for file order.
 using RowOrderPointer = std::shared_ptr<const RowOrder>;
 
-// Returns whether the job's filter keeps any row of `piece`. Throws as get_row_classes does.
+// Returns whether the job's filter keeps any row of `piece`. Always true in a preparation, whose blocks serve any
+// filter. Throws as get_row_classes does.
 bool has_counted_rows(const JobContext& context, RowRange shard, const Piece& piece);
 
 // The counting order of pieces: by a hash of the treatment's text, so that the counters of one treatment are in use at

@@ -4,6 +4,7 @@ import json
 import shutil
 
 import exactsplit
+import numpy as np
 import pyarrow.parquet
 import pytest
 from deployment import Deployment, replace_input
@@ -93,6 +94,43 @@ def test_local_run_uses_prepared_blocks_and_leaves_none_of_its_own(tmp_path, job
     assert listed["size_bytes"] == pytest.approx(summary["size_bytes"], rel=0.1)
     assert listed["id"] in run_command("prepared", "drop", listed["id"], *options).stdout
     assert not list_block_files(tmp_path)
+
+
+@pytest.mark.parametrize("history", ["none", "manifest", "search"])
+@pytest.mark.parametrize("fold_row_count", [1, 50_000, 2 * FILE_ROW_COUNT])
+def test_filtered_preparation_serves_other_filter(tmp_path, job_path, fold_row_count, history):
+    """The filter excludes single rows, row groups or stripes."""
+    for index, path in enumerate(sorted(job_path.parent.glob("**/*.parquet"))):
+        folds = (index * FILE_ROW_COUNT + np.arange(FILE_ROW_COUNT)) // fold_row_count % 2
+        table = pyarrow.parquet.read_table(path).append_column("fold", pyarrow.array(folds))
+        pyarrow.parquet.write_table(table, path, row_group_size=50_000)
+
+    def set_filter(*folds):
+        conditions = [{"column": "fold", "op": "==", "value": fold} for fold in folds]
+        update_job(job_path, input=replace_input(json.loads(job_path.read_text()), filter=conditions)["input"])
+
+    with create_cluster(tmp_path, 1) as cluster:
+        set_filter(0)
+        if history != "none":
+            update_job(job_path, manifest=read_line("manifest", "freeze", job_path, *cluster.arguments), max_bins=None)
+        if history == "search":
+            run_command("run", job_path, *cluster.arguments)
+        summary = prepare_job(job_path, *cluster.arguments, "--output", tmp_path / "output")
+        assert summary["unstored_bytes"] == 0
+        assert not any(b"part/" in path.read_bytes() for path in tmp_path.glob("output/**/*") if path.is_file())
+        set_filter(1)
+        assert search_on_cluster(job_path, cluster) < 0.1
+
+
+def test_reports_each_built_or_fetched_block_once(tmp_path, job_path):
+    def prepare_in_empty_cache(worker_count):
+        options = ["--store", tmp_path / "store", "--cache-directory", tmp_path / f"cache{worker_count}"]
+        return prepare_job(job_path, *options, "--workers", worker_count, "--threads", 1, "--output", tmp_path / "out")
+
+    built = prepare_in_empty_cache(1)
+    assert built["new_bytes"] == built["size_bytes"]
+    fetched = prepare_in_empty_cache(3)
+    assert fetched["new_bytes"] == fetched["size_bytes"] == pytest.approx(built["size_bytes"], rel=0.01)
 
 
 def test_restarted_workers_find_blocks_and_prepare_only_new_file(tmp_path, job_path):

@@ -106,6 +106,7 @@ class PrepareBuilder final : public PartialBuilder {
     }
     for (RecordedBlock& block : recorded) {
       block.content.reset();
+      block.size_bytes = source_.prorate_block_size(shard, block.key, block.size_bytes);
       // Each tile has these too, so only one counts them.
       if (block.key.column_group != kNoColumnGroup || tile_.layout.group_index == 0)
         counted_blocks_.push_back(std::move(block));
