@@ -130,6 +130,42 @@ def test_true_propensities_of_rare_treatment_pass_in_many_small_groups(cluster, 
     assert len(json.loads(cluster.compute_policy(job_path))["nodes"]) == 1
 
 
+def write_segment_job(directory, segment_probabilities, segment_row_count, **members):
+    """By chance, no row of the segment has the last treatment. All treatments are equally probable elsewhere."""
+    random, treatment_count = np.random.default_rng(0), len(segment_probabilities)
+    is_segment = np.arange(60_000) < segment_row_count
+    offers = random.integers(0, treatment_count - is_segment)
+    propensities = np.where(is_segment, np.array(segment_probabilities)[offers], 1 / treatment_count)
+    columns = {"offer": offers, "p": propensities, "segment": is_segment.astype(int), "weight": np.full(60_000, 2)}
+    treatment = {"column": "offer", "values": list(range(treatment_count)), "propensity_column": "p"}
+    job = {"outcome": OUTCOME, "treatment": treatment, "features": ["segment"], "categorical": ["segment"], "tree": {}}
+    return write_job(directory, job | members, [pa.table(columns | {"profit": random.normal(size=60_000)})])
+
+
+@pytest.mark.parametrize("members", [{}, {"weight_column": "weight"}])
+@pytest.mark.parametrize(
+    ("probabilities", "row_count"), [((0.99, 0.01), 300), ((0.998, 0.002), 1000), ((0.497, 0.497, 0.006), 500)]
+)
+def test_true_propensities_pass_in_group_without_its_rare_treatment(
+    cluster, tmp_path, probabilities, row_count, members
+):
+    job_path = write_segment_job(tmp_path, probabilities, row_count, **members)
+    assert cluster.compute_policy(job_path) == run_reference(job_path)
+
+
+@pytest.mark.parametrize("probabilities", [(0.5, 0.5), (0.9, 0.1), (1, 0), (0.5, 0.5, 0)])
+def test_group_without_probable_or_impossible_treatment_is_refused(cluster, tmp_path, probabilities):
+    job_path = write_segment_job(tmp_path, probabilities, 1000)
+    assert "contradict the propensities" in cluster.read_refusal(job_path)
+    assert run_reference_process(job_path).returncode == 2
+
+
+def test_large_weighted_group_without_treatment_is_refused(cluster, tmp_path):
+    job_path = write_segment_job(tmp_path, (1, 0), 50_000, weight_column="weight")
+    assert "contradict the propensities" in cluster.read_refusal(job_path)
+    assert run_reference_process(job_path).returncode == 2
+
+
 @pytest.fixture(scope="module")
 def policy_path(tmp_path_factory):
     directory = tmp_path_factory.mktemp("logged")

@@ -139,6 +139,26 @@ class SumSearch(Search):
     def estimate_gains(self, criterion: str, left: np.ndarray, total: np.ndarray) -> np.ndarray:
         return np.array([float(self.compute_exact_gain(criterion, totals, total)) for totals in left])
 
+    def list_variance_floors(self, totals: np.ndarray) -> np.ndarray:
+        """Return F_t of the propensity check for each treatment of a group."""
+        floors = np.zeros(len(totals), object)
+        if "propensity_column" not in self.settings["treatment"]:
+            return floors
+        row_counts, weights = totals[:, :2].sum(1), totals[:, 2]
+        probabilities = [
+            Fraction(2**32 * WEIGHT_SCALE * row_count // weight, 2**32) if row_count else Fraction(0)
+            for row_count, weight in zip(row_counts, weights, strict=True)
+        ]
+        for treatment, row_count in enumerate(row_counts):
+            expected_count = max(row_count + 1, sum(row_counts) // 512)
+            if "weight_column" not in self.settings:
+                remainder = 1 - sum(probabilities) + probabilities[treatment]
+                if row_count == 0 and 0 <= remainder < Fraction(1, 2**24):
+                    continue
+                expected_count = max(expected_count, math.floor(remainder * sum(row_counts)))
+            floors[treatment] = Fraction(max(weights) ** 2, expected_count)
+        return floors
+
     def compute_excess(self, groups: np.ndarray, rows: np.ndarray) -> Fraction:
         """The propensity check."""
         root = self.count_rows(rows)
@@ -148,6 +168,7 @@ class SumSearch(Search):
         for totals in self.sum_groups(groups, groups.max() + 1, rows):
             if count_total_rows(totals):
                 variances = np.maximum(totals[:, 3], shares * totals[:, 2].sum() * root[:, 3] / root[:, 2])
+                variances = np.maximum(variances, self.list_variance_floors(totals))
                 variances += totals[:, :2].sum(1) ** 2 * has_weights(self.settings)
                 d, h = totals[:, 2] / shares, shares**2 / variances
                 term = sum(h * d * d) - sum(h * d) ** 2 / sum(h)

@@ -28,6 +28,25 @@ Number convert_sum(Int128 value) {
   }
 }
 
+// Returns E_t of docs/amounts.md: the number of rows that `treatment` may be expected to have in `group`. Returns
+// nullopt if the propensities of the group's rows leave it no probability.
+std::optional<Int128> estimate_row_count(const Settings& settings, TotalsView group, size_t treatment) {
+  constexpr int kFractionBits = 32;
+  constexpr uint64_t kMaxRowsPerExpectedRow = uint64_t{2} * kWeightScale;  // Lower probabilities vanish in rounding w.
+  constexpr Int128 kNegligibleProbability = 256;
+  const Int128 row_count = count_treatment_rows(group.counts, treatment);
+  const Int128 min_count = std::max<Int128>(row_count + 1, count_rows(group.counts) / kMaxRowsPerExpectedRow);
+  if (settings.sums->weight_column) return min_count;
+  Int128 probability = Int128{1} << kFractionBits;
+  for (size_t other = 0; other < group.sums.size(); ++other) {
+    if (other == treatment || group.sums[other].weight == 0) continue;
+    probability -= (Int128{kWeightScale} << kFractionBits) * count_treatment_rows(group.counts, other) /
+                   static_cast<Int128>(group.sums[other].weight);
+  }
+  if (row_count == 0 && probability >= 0 && probability < kNegligibleProbability) return std::nullopt;
+  return std::max(min_count, (probability * count_rows(group.counts)) >> kFractionBits);
+}
+
 // Returns Cochran's Q of the treatments' estimates of the group's total weight.
 template <typename Number>
 Number compute_group_term(const Settings& settings, TotalsView root, TotalsView group) {
@@ -41,13 +60,18 @@ Number compute_group_term(const Settings& settings, TotalsView root, TotalsView 
   const Number share_sum =
       settings.sums->propensity_column ? Number(treatment_count) : convert_sum<Number>(sum_weights(root.sums));
   const Number pooled_estimate = convert_sum<Number>(sum_weights(group.sums)) / share_sum;
+  const Number max_estimate = std::ranges::max(estimates);
   std::vector<Number> precisions(treatment_count);
   Number precision_sum = 0;
   Number estimate_sum = 0;
   for (size_t treatment = 0; treatment < treatment_count; ++treatment) {
-    const Number expected = pooled_estimate * shares[treatment] *
-                            convert_sum<Number>(root.sums[treatment].squared_weight) /
-                            convert_sum<Number>(root.sums[treatment].weight);
+    Number expected = pooled_estimate * shares[treatment] * convert_sum<Number>(root.sums[treatment].squared_weight) /
+                      convert_sum<Number>(root.sums[treatment].weight);
+    if (settings.sums->propensity_column) {
+      // A treatment that is rare in this group has greater weights here than in the root.
+      if (const std::optional<Int128> row_count = estimate_row_count(settings, group, treatment))
+        expected = std::max<Number>(expected, max_estimate * max_estimate / convert_sum<Number>(*row_count));
+    }
     const Int128 rounded_count = settings.has_weights() ? count_treatment_rows(group.counts, treatment) : 0;
     const Number variance = std::max(convert_sum<Number>(group.sums[treatment].squared_weight), expected) +
                             convert_sum<Number>(rounded_count * rounded_count);
