@@ -18,7 +18,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
         for (const auto& [name, text] : file.partition_values) parse_partition_value(schema, column, text);
       }
       if (file.deletion_vector && !file.deletion_vector->find_uri(state.table_uri))
-        read_deleted_rows(state.table_uri, *file.deletion_vector);
+        read_deleted_rows({}, state.table_uri, *file.deletion_vector);
     }
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) std::abort();

@@ -19,8 +19,10 @@ bool get_bit(const Plane& plane, size_t row) { return (plane[row / 64] >> row % 
 // Mixes empty, full, sparse and dense words.
 Plane generate_plane(size_t word_count, std::mt19937_64& random) {
   Plane plane(word_count);
-  for (uint64_t& word : plane)
-    word = std::array<uint64_t, 4>{0, UINT64_MAX, random() & random() & random(), random()}[random() % 4];
+  for (uint64_t& word : plane) {
+    const std::array<uint64_t, 3> bits = {random(), random(), random()};
+    word = std::array<uint64_t, 4>{0, UINT64_MAX, bits[0] & bits[1] & bits[2], bits[0]}[random() % 4];
+  }
   return plane;
 }
 
