@@ -9,8 +9,10 @@ namespace exactsplit {
 namespace {
 
 // With fewer rows, noise decides most splits of realistic data. With fewer features, a fifth of them omits winners.
-constexpr uint64_t kMinRowCount = 50'000'000;
+constexpr uint64_t kMinRowCount = uint64_t{1} << 26;
 constexpr size_t kMinFeatureCount = 400;
+// In a grid, the tables of a guess's leaves cost little (journal/grid-on-machines.md).
+constexpr uint64_t kMinGridRowCount = 50'000'000;
 // The counters of more than 32 leaves overflow the CPU's cache.
 constexpr uint32_t kMaxLevelCount = 5;
 // A feature outside the candidates often wins where the guessed split has less than this compute_significance.
@@ -27,7 +29,9 @@ TreeGuesser::TreeGuesser(const SearchInput& search, const TreeGrower& grower, Sp
       max_depth_(grower.get_frontier().empty() ? 0 : search.settings.tree->max_depth - 1) {
   uint64_t row_count = 0;
   for (const uint32_t index : grower.get_tree()->list_roots()) row_count += (*grower.get_tree())[index].row_count;
-  const bool is_large = row_count >= kMinRowCount && search.features.size() >= kMinFeatureCount;
+  const bool is_in_grid = search.source.get_context().cluster.row_group_width > 1;
+  const bool is_large =
+      row_count >= (is_in_grid ? kMinGridRowCount : kMinRowCount) && search.features.size() >= kMinFeatureCount;
   if (max_depth_ > 0 && (is_forced_ || (speculation == Speculation::kAutomatic && is_large))) {
     sample_ranking_.emplace(search, grower.get_tree(), grower.get_frontier());
   }
