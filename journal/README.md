@@ -80,6 +80,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Reduction radix, and spilling against recomputing](reduction-radix.md)
 - [Teams](teams.md)
 - [The grid](grid.md)
+- [The grid on real machines](grid-on-machines.md)
 - [Shuffling blocks with little room](block-room.md)
 - [Requests between members](member-exchange.md)
 - [Routing rows whose columns other members hold](distributed-routing.md)
