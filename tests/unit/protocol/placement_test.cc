@@ -238,6 +238,7 @@ TEST(BlockSummaryTest, OmitsTheBlocksOfStolenTasks) {
 
 TEST(BlockSummaryTest, StaysSmallForScatteredStripes) {
   std::vector<StoredStripe> stripes;
+  stripes.reserve(20'000);
   for (uint64_t index = 0; index < 20'000; ++index) {
     stripes.push_back({{index * kStripeRows, (index + 1) * kStripeRows}, ColumnGroupSet(index % 2)});
   }

@@ -24,7 +24,7 @@ class JobExchangeTest : public testing::Test {
   JobExchangeTest() {
     network_.start([](double /*elapsed*/) {});
     for (size_t index = 0; index < 3; ++index) {
-      dispatchers_.emplace_back([this, index](const WorkerIdentity& peer, Bytes header, Bytes payload,
+      dispatchers_.emplace_back([this, index](const WorkerIdentity& peer, const Bytes& header, const Bytes& payload,
                                               uint64_t /*flow_id*/, const std::shared_ptr<void>& charge) {
         network_.post_event([=, this] {
           if (holds_charges_) held_charges_.push_back(charge);
@@ -85,6 +85,7 @@ class JobExchangeTest : public testing::Test {
 TEST_F(JobExchangeTest, AnswersACycleOfNestedRequestsWithOneThreadForEachLevel) {
   for (size_t index = 0; index < 3; ++index) start_member(index);
   std::vector<std::unique_ptr<PendingReply>> replies;
+  replies.reserve(300);
   for (size_t index = 0; index < 300; ++index)
     replies.push_back(
         exchanges_[index % 3]->send_request(kNestedMethod, get_target((index + 1) % 3), std::to_string(index)));
@@ -166,6 +167,7 @@ TEST_F(JobExchangeTest, StartsNoHandlerWhileItsUnsentRepliesExceedTheLimit) {
   JobExchange& exchange = start_member(0);
   start_member(1, [&](RowRange, ByteView) { return ++call_count, Bytes(600, 'x'); });
   std::vector<std::unique_ptr<PendingReply>> replies;
+  replies.reserve(4);
   for (size_t index = 0; index < 4; ++index) replies.push_back(exchange.send_request(kLeafMethod, get_target(1), ""));
   EXPECT_TRUE(replies[1]->wait_for_reply());
   std::this_thread::sleep_for(50ms);
