@@ -1,3 +1,5 @@
+import shutil
+
 import pytest
 
 pytest.register_assert_rewrite("support")
@@ -15,6 +17,14 @@ def home_directory(tmp_path_factory):
         patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
         patch.setenv("OPENBLAS_NUM_THREADS", "1")
         yield directory
+
+
+@pytest.fixture(autouse=True)
+def remove_blocks(tmp_path):
+    """Blocks outlive their workers, and those of all tests would take about 30 GB."""
+    yield
+    for directory in tmp_path.glob("*/exactsplit-blocks-*"):
+        shutil.rmtree(directory, ignore_errors=True)
 
 
 @pytest.fixture(scope="session")
