@@ -165,6 +165,17 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   return read_size;
 }
 
+ssize_t preadv(int descriptor, const struct iovec* parts, int count, off_t offset) {
+  ssize_t total_size = 0;
+  for (int index = 0; index < count; ++index) {
+    const ssize_t size = pread(descriptor, parts[index].iov_base, parts[index].iov_len, offset + total_size);
+    if (size < 0) return size;
+    total_size += size;
+    if ((size_t)size < parts[index].iov_len) break;
+  }
+  return total_size;
+}
+
 // With "uncached_file", a read that must not wait fails, so the worker calls pread.
 ssize_t preadv2(int descriptor, const struct iovec* parts, int count, off_t offset, int flags) {
   if (match_descriptor("uncached_file", descriptor)) return return_error(EAGAIN);
