@@ -49,4 +49,5 @@ def test_search_finds_blocks_after_restart_at_new_addresses(
     with create_cluster(tmp_path, "second", restarted_count) as cluster:
         policy, read_share = search_job(job_path, cluster)
     assert policy == expected_policy
-    assert read_share < (0.1 if restarted_count == WORKER_COUNT else 0.3)
+    # A lost holder can have 4 of the 13 column groups, which are a third of the features.
+    assert read_share < {3: 0.4, 4: 0.1, 5: 0.3}[restarted_count]

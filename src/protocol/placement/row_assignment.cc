@@ -253,7 +253,11 @@ void set_rows(RowHolder& holder, const RangeSet& rows) {
 void claim_cached_rows(uint64_t row_count, std::span<RowHolder> holders) {
   std::vector<RowHolder*> order;
   for (RowHolder& holder : holders) order.push_back(&holder);
-  std::ranges::stable_sort(order, {}, [](const RowHolder* holder) { return holder->cached_rows.size(); });
+  // Both neighbors report a stripe that their bound has cut. The first one claims it, since it gives up its last rows.
+  std::ranges::stable_sort(order, {}, [](const RowHolder* holder) {
+    const RangeSet& rows = holder->cached_rows;
+    return std::pair(rows.size(), rows.empty() ? 0 : rows.get_ranges().front().begin);
+  });
   RangeSet unclaimed_rows({0, row_count});
   for (RowHolder* holder : order) {
     const RangeSet rows =
