@@ -1,6 +1,7 @@
 """Both clients go on to the next address after any failure of one worker."""
 
 import json
+import os
 import signal
 import threading
 import time
@@ -109,6 +110,7 @@ def test_python_error_omits_credentials_that_the_address_has_since_accepted(depl
     worker = deployment.start_worker("--listen", address)
     assert client.list_jobs().empty
     worker.process.send_signal(signal.SIGSTOP)
+    os.waitpid(worker.process.pid, os.WUNTRACED)  # Its threads run until the signal is delivered.
     with pytest.raises(exactsplit.UnavailableError) as error:
         client.list_jobs()
     worker.process.send_signal(signal.SIGCONT)
