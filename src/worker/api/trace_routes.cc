@@ -55,8 +55,11 @@ HttpResponse get_trace(ApiContext& context, const HttpRequest& request) {
        collect_responses(workers.size(), context.options.memory_limit, fetch_events, append_events))
     unreachable_workers.push_back(workers[index].api_address);
   if (response.body.ends_with(',')) response.body.pop_back();
-  response.body += fmt::format(R"(],"otherData":{}}})",
-                               nlohmann::json{{"job_id", job_id}, {"unreachable_workers", unreachable_workers}}.dump());
+  response.body +=
+      fmt::format(R"(],"otherData":{}}})", nlohmann::json{{"job_id", job_id},
+                                                          {"submission_time_ms", record->submission_time_ms},
+                                                          {"unreachable_workers", unreachable_workers}}
+                                               .dump());
   return response;
 }
 

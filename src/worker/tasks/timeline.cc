@@ -3,17 +3,20 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <span>
+#include <tuple>
 
 namespace exactsplit {
 namespace {
 
 constexpr double kMinIntervalSeconds = 0.001;
 
-// `spans` are ordered by lane and time.
-std::vector<Timeline::Span> merge_spans(const std::vector<Timeline::Span>& spans, double origin_time,
-                                        double interval_seconds) {
+// `spans` are ordered by lane and time. Each of `steps` also begins an interval.
+std::vector<Timeline::Span> merge_spans(const std::vector<Timeline::Span>& spans, std::span<const Timeline::Step> steps,
+                                        double origin_time, double interval_seconds) {
   const auto get_interval = [=](const Timeline::Span& span) {
-    return std::pair(span.lane_index, std::floor((span.begin_time - origin_time) / interval_seconds));
+    return std::tuple(span.lane_index, std::floor((span.begin_time - origin_time) / interval_seconds),
+                      std::ranges::upper_bound(steps, span.begin_time, {}, &Timeline::Step::begin_time));
   };
   std::vector<Timeline::Span> merged;
   for (auto first = spans.begin(), end = first; first != spans.end(); first = end) {
@@ -39,8 +42,11 @@ void Timeline::coarsen_spans(size_t max_span_count) {
   std::ranges::sort(spans, {}, [](const Span& span) { return std::pair(span.lane_index, span.begin_time); });
   if (spans.size() <= max_span_count) return;
   const auto [first, last] = std::ranges::minmax(spans, {}, &Span::begin_time);
+  const size_t lane_count = spans.back().lane_index + size_t{1};
+  const bool separates_steps = (steps.size() + 1) * lane_count * kActivityNames.size() <= max_span_count;
   for (double interval_seconds = kMinIntervalSeconds;; interval_seconds *= 2) {
-    std::vector<Span> merged = merge_spans(spans, first.begin_time, interval_seconds);
+    std::vector<Span> merged = merge_spans(spans, std::span(steps).first(separates_steps ? steps.size() : 0),
+                                           first.begin_time, interval_seconds);
     if (merged.size() > max_span_count && interval_seconds <= last.begin_time - first.begin_time) continue;
     spans = std::move(merged);
     return;

@@ -31,7 +31,8 @@ struct Timeline {
   double end_time = 0;
 
   // Lowers the time resolution until at most `max_span_count` spans remain, or one for each lane and activity. The
-  // spans of a lane that begin in one interval are replaced by one for each activity, with the same total time.
+  // spans of a lane that begin in one interval are replaced by one for each activity, with the same total time. No
+  // interval crosses the beginning of a step, if the limit allows that.
   void coarsen_spans(size_t max_span_count);
 };
 

@@ -11,6 +11,19 @@
 namespace exactsplit {
 namespace {
 
+TEST(TimelineTest, KeepsSpansInTheirStepsWhenCoarsened) {
+  Timeline timeline{.steps = {{.begin_time = 0}, {.begin_time = 701}}};
+  for (uint32_t time = 0; time < 1000; ++time) {
+    timeline.spans.push_back({1.0 * time, 1, {}, 0, time % 701 < 200 ? Activity::kCount : Activity::kPeerWait});
+  }
+  timeline.coarsen_spans(3 * kActivityNames.size());
+  EXPECT_LE(timeline.spans.size(), 3 * kActivityNames.size());
+  for (const Timeline::Span& span : timeline.spans) {
+    EXPECT_EQ(span.begin_time < 701, span.begin_time + span.seconds <= 701) << span.begin_time;
+    EXPECT_EQ(span.activity == Activity::kCount, static_cast<uint32_t>(span.begin_time) % 701 < 200);
+  }
+}
+
 TEST(TimelineTest, KeepsTheTimeOfEachActivityWithinTheEventLimit) {
   std::mt19937 generator(1);
   Timeline timeline{.steps = {{.begin_time = 1000, .phase = "level 0"}}};
