@@ -4,13 +4,14 @@ import dataclasses
 import hashlib
 import json
 import math
+import os
 import re
 import secrets
 import time
 import warnings
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import pandas as pd
 
@@ -32,6 +33,8 @@ STATUS_KEYS = [field.name for field in dataclasses.fields(JobStatus)]
 PREPARED_INPUT_KEYS = ["id", "input", "size_bytes", "block_count", "worker_count", "use_time_ms", "outputs"]
 # These members of `progress` increase when a job advances.
 POSITION_KEYS = ["step_index", "finished_tile_count", "fraction", "activity_count"]
+
+Result = TypeVar("Result")
 
 
 class Client:
@@ -63,6 +66,30 @@ class Client:
     def run_job(self, job: JobArgument, *, request_id: str | None = None, worker_count: int = 0) -> JobResult:
         """Calls submit_job and wait_for_job."""
         return self.wait_for_job(self.submit_job(job, request_id=request_id, worker_count=worker_count))
+
+    def run_jobs(
+        self, jobs: Iterable[JobArgument], *, request_id: str | None = None, worker_count: int = 0
+    ) -> list[JobResult | ExactsplitError]:
+        """Runs the jobs at the same time. Returns, in their order, each one's result or the error that it raised.
+
+        A `request_id` gets the suffix "/INDEX". Raises UnavailableError if no worker responds.
+        """
+        if isinstance(jobs, str | os.PathLike | Mapping):
+            raise RefusedError(f"invalid jobs: expected a list of jobs, found a {type(jobs).__name__}")
+
+        def try_call(function: Callable[..., Result], *arguments: Any, **options: Any) -> Result | ExactsplitError:
+            try:
+                return function(*arguments, **options)
+            except ExactsplitError as error:
+                if isinstance(error, UnavailableError):
+                    self.discover_workers()  # Raises, so that the other jobs do not each wait for the timeout.
+                return error
+
+        job_ids = [
+            try_call(self.submit_job, job, request_id=request_id and f"{request_id}/{index}", worker_count=worker_count)
+            for index, job in enumerate(jobs)
+        ]
+        return [try_call(self.wait_for_job, job_id) if isinstance(job_id, str) else job_id for job_id in job_ids]
 
     def submit_job(self, job: JobArgument, *, request_id: str | None = None, worker_count: int = 0) -> str:
         """Returns the job's id once the job is durable. `job` is a job file or its content.

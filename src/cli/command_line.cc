@@ -90,6 +90,8 @@ int report_json_error(const nlohmann::json::type_error& error, std::span<const c
   return report_error(Error(ErrorKind::kRefused, fmt::format("invalid {}: the value is not UTF-8", subject)));
 }
 
+std::string check_non_empty(const std::string& text) { return text.empty() ? "the value is empty" : ""; }
+
 // Otherwise the next file or socket would get the number of a closed descriptor, and receive its output.
 void reserve_standard_descriptors() {
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
@@ -115,8 +117,7 @@ void CommandLine::add_option(const std::string& name, Value& value, const std::s
   CLI::Option* option = app_->add_option(name, value, description)->required(presence == Presence::kRequired);
   // An unset shell variable must not select the default cluster or store, or turn a check off.
   constexpr std::array kNonEmptyNames = {"--cluster", "--store", "--max-psi", "--request-id"};
-  if (presence == Presence::kRequired || std::ranges::count(kNonEmptyNames, name) != 0)
-    option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
+  if (presence == Presence::kRequired || std::ranges::count(kNonEmptyNames, name) != 0) option->check(check_non_empty);
   if constexpr (std::is_same_v<Value, std::filesystem::path>) option->type_name("PATH");
   if (value != Value()) option->capture_default_str();
 }
@@ -156,6 +157,11 @@ void CommandLine::add_duration_option(const std::string& name, std::chrono::mill
 void CommandLine::add_repeated_option(const std::string& name, std::vector<std::string>& values,
                                       const std::string& description) {
   app_->add_option(name, values, description)->allow_extra_args(false);
+}
+
+void CommandLine::add_path_arguments(const std::string& name, std::vector<std::filesystem::path>& paths,
+                                     const std::string& description) {
+  app_->add_option(name, paths, description)->required()->type_name("PATH")->check(check_non_empty);
 }
 
 void CommandLine::add_flag(const std::string& name, bool& value, const std::string& description) {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -41,6 +42,9 @@ class CommandLine {
                            const std::string& description);
   // Takes one value, and may be given several times.
   void add_repeated_option(const std::string& name, std::vector<std::string>& values, const std::string& description);
+  // Takes one or more positional values.
+  void add_path_arguments(const std::string& name, std::vector<std::filesystem::path>& paths,
+                          const std::string& description);
   void add_flag(const std::string& name, bool& value, const std::string& description);
 
   // Calls action(*options) if the user selects this command. The action reports failure by throwing.
