@@ -35,11 +35,6 @@ void mark_pruned_files(const Dataset& partitions, const FilterCondition& conditi
 
 }  // namespace
 
-bool uses_filtered_rows(std::string_view kind, const nlohmann::json& parameters) {
-  if (kind == "diff") return parameters.contains("value") && parameters.at("value") == true;
-  return kind != "train" && kind != "freeze" && kind != "prepare" && kind != "apply";
-}
-
 std::vector<bool> find_pruned_files(const Dataset& dataset, std::span<const FilterCondition> filter) {
   if (filter.empty()) return {};
   const std::vector<InputFile>& files = dataset.get_inventory().files;

@@ -320,7 +320,7 @@ class Dataset::Implementation {
         ColumnSource* source = sources_[slice.file_index];
         const uint64_t offset = first_rows_[slice.file_index] + slice.rows.begin - rows.begin;
         const auto* filtered_rows = is_ignored.target<FilteredRows>();
-        const std::span<const uint8_t> classes = filtered_rows != nullptr
+        const std::span<const uint8_t> classes = filtered_rows != nullptr && filtered_rows->skips_row_groups
                                                      ? filtered_rows->classes.subspan(offset, slice.rows.size())
                                                      : std::span<const uint8_t>();
         RangeSet skipped_rows;
@@ -452,7 +452,7 @@ CellRules Dataset::get_cell_rules(const std::string& column_name) const {
   return rules;
 }
 
-Bytes Dataset::encode_column_rules(const std::string& column_name) const {
+Bytes Dataset::encode_column_rules(const std::string& column_name, bool has_categories) const {
   const CellRules rules = get_cell_rules(column_name);
   ByteWriter writer;
   writer.write_string(implementation_->shared_rules_digest_);
@@ -462,7 +462,9 @@ Bytes Dataset::encode_column_rules(const std::string& column_name) const {
   writer.write_varint(static_cast<uint64_t>(rules.type.kind));
   writer.write_string(rules.type.date_format);
   writer.write_fixed(rules.type.is_added_to_policy);
-  writer.write_fixed(rules.normalizes_categories);
+  writer.write_fixed(has_categories && rules.normalizes_categories);
+  // The result format decides whether a stored float32 contradicts its directory.
+  writer.write_varint(is_partition_column(column_name) ? settings_->format : 0);
   writer.write_varint(rules.missing_texts.size());
   for (const std::string& text : rules.missing_texts) writer.write_string(text);
   return writer.take_bytes();

@@ -76,8 +76,9 @@ class Dataset {
   // With a RowIdentity and a column name, this determines the values and whether a read is refused.
   [[nodiscard]] const std::string& get_read_rules_digest() const { return read_rules_digest_; }
   // The same for one column, without the rules of the others. Whether a read of a partition column is refused also
-  // depends on the other files.
-  [[nodiscard]] Bytes encode_column_rules(const std::string& column_name) const;
+  // depends on the other files. `has_categories` is false for a read of numbers, or of texts with the default
+  // CellRules.
+  [[nodiscard]] Bytes encode_column_rules(const std::string& column_name, bool has_categories) const;
   [[nodiscard]] bool is_partition_column(const std::string& column_name) const;
   [[nodiscard]] uint32_t get_reader_version() const;
   [[nodiscard]] const NumberFormat& get_number_format() const;

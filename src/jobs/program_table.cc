@@ -47,22 +47,44 @@ std::unique_ptr<JobProgram> create_freeze_program(const JobContext& context) {
 // An evaluation has several estimates for each pair of counts in the policy.
 constexpr uint64_t kEvaluationCopyCount = 12;
 
+bool uses_no_filtered_rows(const nlohmann::json& /*parameters*/) { return false; }
+
+bool has_value_parameter(const nlohmann::json& parameters) {
+  return parameters.contains("value") && parameters.at("value") == true;
+}
+
 constexpr std::array kProgramKinds = {
-    ProgramKind{"train", validate_train_request, create_train_program, {.freezes_columns = true, .grows_policy = true}},
+    ProgramKind{"train",
+                validate_train_request,
+                create_train_program,
+                {.freezes_columns = true,
+                 .grows_policy = true,
+                 .accepts_sums = true,
+                 .uses_filtered_rows = uses_no_filtered_rows}},
     ProgramKind{"freeze",
                 validate_freeze_request,
                 create_freeze_program,
-                {.freezes_columns = true, .counts_histograms = false}},
+                {.freezes_columns = true,
+                 .counts_histograms = false,
+                 .accepts_sums = true,
+                 .uses_filtered_rows = uses_no_filtered_rows}},
     ProgramKind{"prepare",
                 validate_prepare_request,
                 create_prepare_program,
-                {.freezes_columns = true, .counts_histograms = false, .moves_blocks = true}},
+                {.freezes_columns = true,
+                 .counts_histograms = false,
+                 .moves_blocks = true,
+                 .accepts_sums = true,
+                 .uses_filtered_rows = uses_no_filtered_rows}},
     ProgramKind{"describe", validate_describe_request, create_describe_program},
-    ProgramKind{"profile", validate_profile_request, create_profile_program},
+    ProgramKind{"profile", validate_profile_request, create_profile_program, {.accepts_sums = true}},
     ProgramKind{
         "evaluate", validate_evaluate_request, create_evaluate_program, {.parameter_copy_count = kEvaluationCopyCount}},
-    ProgramKind{"apply", validate_apply_request, create_apply_program, {.writes_output = true}},
-    ProgramKind{"diff", validate_diff_request, create_diff_program},
+    ProgramKind{"apply",
+                validate_apply_request,
+                create_apply_program,
+                {.writes_output = true, .uses_filtered_rows = uses_no_filtered_rows}},
+    ProgramKind{"diff", validate_diff_request, create_diff_program, {.uses_filtered_rows = has_value_parameter}},
 };
 
 const ProgramKind& get_program_kind(const std::string& name) {
@@ -134,7 +156,7 @@ const ProgramTraits& get_program_traits(std::string_view kind) {
 
 void validate_request(const std::string& kind, const nlohmann::json& parameters, const Job& job,
                       const Manifest* manifest) {
-  if (job.settings.sums && !get_program_traits(kind).freezes_columns && kind != "profile")
+  if (job.settings.sums && !get_program_traits(kind).accepts_sums)
     throw_refused("invalid job: the kind {} takes no outcome, weight_column or propensity_column", quote_text(kind));
   get_program_kind(kind).validate(parameters, job);
   if (get_program_traits(kind).freezes_columns) check_numeric_types(job);

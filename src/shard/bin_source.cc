@@ -38,7 +38,7 @@ bool has_few_bins(const JobContext& context) { return estimate_cache_share(conte
 // Reading such an input again takes a few milliseconds, so its blocks do not go to disk unless a job prepares them.
 bool is_small_input(const JobContext& context) {
   constexpr double kMaxBinBytes = 4 << 20;
-  return estimate_bin_bytes(context) <= kMaxBinBytes && context.kind != "prepare";
+  return estimate_bin_bytes(context) <= kMaxBinBytes && !is_preparation(context);
 }
 
 std::string create_state_prefix(std::span<const RowRange> sample) {
@@ -70,29 +70,6 @@ BinConsumer coarsen_bins(const ManifestColumn& fine, const ManifestColumn& coars
   };
 }
 
-// Returns those of `values` that lie in `range`, less its begin.
-RangeSet select_offsets(const RangeSet& values, Range range) {
-  RangeSet offsets;
-  const RangeSet selected = values.compute_intersection(RangeSet(range));
-  for (const Range part : selected.get_ranges())
-    offsets.insert(Range{part.begin - range.begin, part.end - range.begin});
-  return offsets;
-}
-
-// Allocates the result once, since it has megabytes.
-Bytes encode_blocks(std::span<const SharedBuffer> blocks) {
-  size_t size_bytes = 0;
-  for (const SharedBuffer& block : blocks) size_bytes += sizeof(uint64_t) + block->size();
-  Bytes encoded;
-  encoded.reserve(size_bytes);
-  for (const SharedBuffer& block : blocks) {
-    ByteWriter size_writer;
-    size_writer.write_varint(block->size());
-    encoded.append(size_writer.take_bytes()).append(block->get_span<char>().data(), block->size());
-  }
-  return encoded;
-}
-
 RowRange join_rows(const ShardPieces& shard, Range indices) {
   return {shard.pieces[indices.begin].rows.begin, shard.pieces[indices.end - 1].rows.end};
 }
@@ -104,33 +81,6 @@ RowRange join_rows(const ShardPieces& shard, Range indices) {
 bool is_caching_cheaper(const JobContext& context) {
   constexpr double kInputByteCost = 8;  // Of fetching and decoding, relative to a spilled byte.
   return has_few_bins(context) || estimate_bin_bytes(context) <= kInputByteCost * context.dataset->get_stored_bytes();
-}
-
-void BinSource::Output::pass_bins(size_t position, std::span<const uint16_t> bins) const {
-  if (observe) observe(bins);
-  if (!consume) return;
-  alignas(64) std::array<uint16_t, std::max(kMaxBatchRows, kChunkRowCount) + RowSelection::kPaddingCount> selected_bins;
-  consume(selection != nullptr ? selection->select_values(position, bins, selected_bins.data()) : bins);
-}
-
-void BinSource::Output::pass_block(const PieceBlock& found, size_t position, size_t row_count) const {
-  const std::optional<BinColumnView>& column = found.block.get_bins();
-  alignas(64) BinChunk chunk;
-  if (!column) {
-    chunk.fill(0);
-    for (size_t offset = 0; offset < row_count; offset += chunk.size())
-      pass_bins(position + offset, {chunk.data(), std::min(chunk.size(), row_count - offset)});
-    return;
-  }
-  for (const Range range : found.positions.get_ranges()) {
-    if (selection != nullptr && !observe) {
-      selection->read_bins(*column, range, std::exchange(position, position + range.size()), consume);
-      continue;
-    }
-    read_all_bins(*column, range, [&](std::span<const uint16_t> bins) {
-      pass_bins(std::exchange(position, position + bins.size()), bins);
-    });
-  }
 }
 
 BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
@@ -236,7 +186,7 @@ std::vector<Range> BinSource::list_missing_runs(const ShardPieces& shard, const 
 }
 
 void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& column, const InputRead& read,
-                           const Output& output) const {
+                           const BinOutput& output) const {
   const std::vector<RowOrderPointer> orders = orders_.list_orders(shard);
   std::deque<std::optional<BlockWriter>> writers;
   std::vector<InputBinner::Target> targets;
@@ -261,10 +211,9 @@ void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& colum
 
   const RowRange rows = join_rows(shard, read.indices);
   RangeSet unverified_offsets;
-  RowPredicate is_ignored = ignore_filtered_rows(context_, shard.shard, rows, &unverified_offsets);
-  // A read skips row groups only for a predicate of the type FilteredRows, and a preparation must skip none.
-  if (is_ignored && context_.kind == "prepare")
-    is_ignored = [is_ignored](uint64_t offset) { return is_ignored(offset); };
+  const RowPredicate is_ignored =
+      ignore_filtered_rows(context_, shard.shard, rows,
+                           {.ignored_offsets = &unverified_offsets, .skips_row_groups = !is_preparation(context_)});
   InputBinner input(cache_, std::move(targets));
   if (read.values != nullptr) {
     input.add_numbers(*read.values, NumericBinner(column.edges));
@@ -297,10 +246,10 @@ BinSource::BlockConsumer BinSource::create_inserter(const BlockColumn& column) c
   };
 }
 
-void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const Output& output) const {
+void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const BinOutput& output) const {
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   const BlockColumn stored = describe_column(column);
-  std::optional<Output> coarse_output;
+  std::optional<BinOutput> coarse_output;
   InputRead read{.needs_block = [&](const Piece& piece) { return should_keep_block(piece, stored, reuse); },
                  .consume_block = create_inserter(stored)};
   while (read.indices.end < pieces->pieces.size()) {
@@ -357,12 +306,13 @@ void BinSource::prepare_blocks(RowRange shard, const ManifestColumn& column) con
     std::ignore = orders_.contains_order(piece, piece.rows);  // A preparation also counts and uploads that.
     return !blocks_.contains_block(piece, stored);
   };
-  for (const Range run : list_missing_runs(*pieces, is_missing)) {
-    read_input(
-        *pieces, *stored.column,
-        {.indices = run, .needs_block = [](const Piece&) { return true; }, .consume_block = create_inserter(stored)},
-        {});
-  }
+  build_blocks(*pieces, *stored.column, is_missing, create_inserter(stored));
+}
+
+void BinSource::build_blocks(const ShardPieces& shard, const ManifestColumn& column, const PieceFilter& is_missing,
+                             const BlockConsumer& consume_block) const {
+  for (const Range run : list_missing_runs(shard, is_missing))
+    read_input(shard, column, {run, [](const Piece&) { return true; }, consume_block}, {});
 }
 
 uint64_t BinSource::prorate_block_size(RowRange shard, const BlockKey& key, uint64_t size_bytes) const {
@@ -384,68 +334,6 @@ bool BinSource::load_block(RowRange shard, RowRange rows, const ManifestColumn& 
   read_input(*pieces, *stored.column, {{index, index + 1}, [](const Piece&) { return true; }, create_inserter(stored)},
              {});
   return true;
-}
-
-SharedBuffer BinSource::extract_block(const ShardPieces& shard, size_t index, const BlockColumn& column,
-                                      const PieceBlock& found) const {
-  const Piece& piece = shard.pieces[index];
-  const RangeSet& unverified_rows = found.block.get_description().unverified_rows;
-  const bool has_same_filter =
-      found.block.get_description().rules_checksum == blocks_.describe_block(nullptr, {}).rules_checksum;
-  if (found.rows == piece.rows && (unverified_rows.empty() || has_same_filter)) return found.block.get_content();
-  BlockWriter writer(cache_, piece.rows.size(), column.column->get_bin_count());
-  if (!has_counted_rows(context_, shard.shard, piece))
-    return std::make_shared<Buffer>(
-        writer.finish_block(blocks_.describe_block(nullptr, RangeSet({0, piece.rows.size()}))));
-  Output{.consume = [&](std::span<const uint16_t> bins) { writer.append_bins(bins); }}.pass_block(found, 0,
-                                                                                                  piece.rows.size());
-  return std::make_shared<Buffer>(writer.finish_block(blocks_.describe_block(
-      orders_.list_orders(shard)[index].get(),
-      select_offsets(unverified_rows, {piece.rows.begin - found.rows.begin, piece.rows.end - found.rows.begin}))));
-}
-
-Bytes BinSource::export_blocks(RowRange shard, ColumnSpan columns) const {
-  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
-  std::vector<SharedBuffer> blocks;
-  for (const ManifestColumn* column : columns) {
-    const BlockColumn stored = describe_column(*column);
-    std::map<RowRange, SharedBuffer> contents;
-    size_t index = 0;
-    const std::vector<Range> runs = list_missing_runs(*pieces, [&](const Piece& piece) {
-      const std::optional<PieceBlock> found = blocks_.find_block(shard, piece, stored);
-      if (found) contents[piece.rows] = extract_block(*pieces, index, stored, *found);
-      ++index;
-      return !found;
-    });
-    const auto add_block = [&](const Piece& piece, const RowOrder* /*order*/, Buffer content, bool /*is_complete*/) {
-      contents[piece.rows] = std::make_shared<Buffer>(std::move(content));
-    };
-    for (const Range run : runs)
-      read_input(*pieces, *stored.column, {run, [](const Piece&) { return true; }, add_block}, {});
-    for (const auto& [rows, content] : contents) blocks.push_back(content);
-  }
-  return encode_blocks(blocks);
-}
-
-std::shared_ptr<void> BinSource::import_blocks(RowRange shard, ColumnSpan columns, ByteView encoded) const {
-  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
-  const auto pins = std::make_shared<std::vector<SharedBuffer>>();
-  ByteReader reader(encoded);
-  for (const ManifestColumn* column : columns) {
-    const BlockColumn stored = describe_column(*column);
-    for (const Piece& piece : pieces->pieces)
-      pins->push_back(blocks_.import_block(piece, stored, reader.read_string()));
-  }
-  if (!reader.is_at_end()) throw_internal("cannot import blocks: {} bytes remain", reader.get_remaining().size());
-  return pins;
-}
-
-std::shared_ptr<void> BinSource::pin_blocks(RowRange shard, const ManifestColumn& column) const {
-  const BlockColumn stored = describe_column(column);
-  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
-  const auto pins = std::make_shared<std::vector<SharedBuffer>>();
-  for (const Piece& piece : pieces->pieces) pins->push_back(blocks_.pin_block(piece, stored));
-  return pins;
 }
 
 std::string BinSource::compute_rules_digest(ColumnSpan columns) const {
@@ -483,7 +371,7 @@ void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) co
 
 void BinSource::insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const {
   // `values` lacks the filtered rows, which the blocks of a preparation must have.
-  if (context_.kind == "prepare" && !context_.job->settings.filter.empty()) return;
+  if (is_preparation(context_) && !context_.job->settings.filter.empty()) return;
   if (!is_caching_cheaper_ || has_blocks(shard, column)) return;
   const BlockColumn stored = describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);

@@ -13,6 +13,7 @@
 #include "counting/row_selection.h"
 #include "input/cells/column_values.h"
 #include "model/manifest.h"
+#include "shard/bin_output.h"
 #include "shard/binner_cache.h"
 #include "shard/block_table.h"
 #include "shard/piece_orders.h"
@@ -118,40 +119,28 @@ class BinSource {
   // Builds and keeps the column's block of `rows`, which are the shard's rows in one stripe. Returns false instead if
   // there is no room.
   [[nodiscard]] bool load_block(RowRange shard, RowRange rows, const ManifestColumn& column) const;
-  // Loads those of the column's blocks that this worker has. They can be read at least while the result is held.
-  [[nodiscard]] std::shared_ptr<void> pin_blocks(RowRange shard, const ManifestColumn& column) const;
-  // Returns the blocks of `columns`, and what else reading them needs. Builds those that this worker lacks.
-  [[nodiscard]] Bytes export_blocks(RowRange shard, ColumnSpan columns) const;
-  // Keeps the result of export_blocks for equal arguments, if there is room, and at least while the result is held.
-  // Throws kInternal if it is malformed.
-  std::shared_ptr<void> import_blocks(RowRange shard, ColumnSpan columns, ByteView encoded) const;
 
- private:
-  // What a read passes on. Either consumer may be empty.
-  struct Output {
-    const RowSelection* selection = nullptr;  // Null for all rows.
-    BinConsumer consume;                      // Takes the selected rows.
-    BinConsumer observe;                      // Takes all rows.
-
-    // Passes on `bins`, which begin at `position`.
-    void pass_bins(size_t position, std::span<const uint16_t> bins) const;
-    // Passes on the `row_count` bins that `found` has for the rows from `position`.
-    void pass_block(const PieceBlock& found, size_t position, size_t row_count) const;
-  };
   using PieceFilter = std::function<bool(const Piece&)>;
   // Takes a new block, and whether it has no unverified rows.
   using BlockConsumer = std::function<void(const Piece&, const RowOrder* order, Buffer content, bool is_complete)>;
 
   [[nodiscard]] std::shared_ptr<const ShardPieces> get_pieces(RowRange shard) const;
-  // `row_values` has one element for each row of `shard`, in file order.
-  [[nodiscard]] std::vector<uint8_t> order_shard_rows(RowRange shard, std::span<const uint8_t> row_values) const;
   // Returns the column whose blocks supply `column`.
   [[nodiscard]] BlockColumn describe_column(const ManifestColumn& column) const;
+  [[nodiscard]] const BlockTable& get_block_table() const { return blocks_; }
+  [[nodiscard]] const PieceOrders& get_orders() const { return orders_; }
+  // Passes a new block of each piece for which `is_missing` holds to `consume_block`.
+  void build_blocks(const ShardPieces& shard, const ManifestColumn& column, const PieceFilter& is_missing,
+                    const BlockConsumer& consume_block) const;
+
+ private:
+  // `row_values` has one element for each row of `shard`, in file order.
+  [[nodiscard]] std::vector<uint8_t> order_shard_rows(RowRange shard, std::span<const uint8_t> row_values) const;
   [[nodiscard]] bool should_keep_block(const Piece& piece, const BlockColumn& column, Reuse reuse) const;
   [[nodiscard]] BlockConsumer create_inserter(const BlockColumn& column) const;
   // Returns ranges of the indices of adjacent pieces for which `is_missing` holds.
   [[nodiscard]] static std::vector<Range> list_missing_runs(const ShardPieces& shard, const PieceFilter& is_missing);
-  void read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const Output& output) const;
+  void read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const BinOutput& output) const;
   // Reads the adjacent pieces with `indices`, and builds a block of each that `needs_block` accepts. The cells come
   // from `values` if it is set. A preparation also reads the row groups without counted rows.
   struct InputRead {
@@ -161,9 +150,7 @@ class BinSource {
     const NumericBatch* values = nullptr;
   };
   void read_input(const ShardPieces& shard, const ManifestColumn& column, const InputRead& read,
-                  const Output& output) const;
-  [[nodiscard]] SharedBuffer extract_block(const ShardPieces& shard, size_t index, const BlockColumn& column,
-                                           const PieceBlock& found) const;
+                  const BinOutput& output) const;
 
   const JobContext& context_;
   JobCache& cache_;

@@ -14,6 +14,14 @@ constexpr size_t kHeaderSize = 64;
 
 }  // namespace
 
+RangeSet select_offsets(const RangeSet& values, Range range) {
+  RangeSet offsets;
+  const RangeSet selected = values.compute_intersection(RangeSet(range));
+  for (const Range part : selected.get_ranges())
+    offsets.insert(Range{part.begin - range.begin, part.end - range.begin});
+  return offsets;
+}
+
 Block::Block(SharedBuffer content, size_t row_count, uint32_t bin_count) : content_(std::move(content)) {
   ByteReader reader({content_->get_span<char>().data(), content_->size()});
   ByteReader header(reader.read_raw(kHeaderSize));

@@ -23,6 +23,9 @@ struct BlockDescription {
   uint64_t rules_checksum = 0;
 };
 
+// Returns those of `values` that lie in `range`, less its begin.
+RangeSet select_offsets(const RangeSet& values, Range range);
+
 // The bins of one column in consecutive rows of a stripe. Immutable.
 class Block {
  public:

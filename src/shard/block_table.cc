@@ -25,7 +25,7 @@ constexpr uint64_t kPreparationBit = 1;
 
 uint64_t compute_rules_checksum(const JobContext& context) {
   const uint64_t checksum = compute_checksum(compute_class_rules_digest(context));
-  return context.kind == "prepare" ? checksum | kPreparationBit : checksum & ~kPreparationBit;
+  return is_preparation(context) ? checksum | kPreparationBit : checksum & ~kPreparationBit;
 }
 
 // A search accepts the blocks of a preparation with its rules, but not the reverse.
@@ -44,8 +44,9 @@ BlockColumn BlockTable::describe_column(const ManifestColumn& column) const {
   const Dataset& dataset = *context_.dataset;
   const std::string inventory = dataset.is_partition_column(column.name) ? dataset.get_numbering_digest() : "";
   return {&column,
-          compute_sha256(fmt::format("{}/{}/{}/{}/{}/{}", kBlockFormat, kBinColumnFormat, get_name(column.kind),
-                                     column.sha256, inventory, dataset.encode_column_rules(column.name))),
+          compute_sha256(fmt::format(
+              "{}/{}/{}/{}/{}/{}", kBlockFormat, kBinColumnFormat, get_name(column.kind), column.sha256, inventory,
+              dataset.encode_column_rules(column.name, column.kind == ColumnKind::kCategorical))),
           dataset.get_column_group(column.name)};
 }
 
@@ -69,13 +70,13 @@ SharedBuffer BlockTable::find_import(const BlockKey& key) const {
 // An input may have grown since a small job kept its blocks. A preparation builds them again, for the disk.
 bool BlockTable::contains_content(const BlockKey& key) const {
   return context_.blocks->contains_block(key) || find_import(key) != nullptr ||
-         (context_.kind != "prepare" && context_.cache->contains_entry(get_memory_key(key)));
+         (!is_preparation(context_) && context_.cache->contains_entry(get_memory_key(key)));
 }
 
 SharedBuffer BlockTable::find_content(const BlockKey& key) const {
   SharedBuffer content = find_import(key);
   if (!content) content = context_.blocks->find_block(key);
-  return content || context_.kind == "prepare" ? content : context_.cache->find_buffer(get_memory_key(key));
+  return content || is_preparation(context_) ? content : context_.cache->find_buffer(get_memory_key(key));
 }
 
 void BlockTable::erase_content(const BlockKey& key) const {
@@ -121,7 +122,7 @@ std::optional<PieceBlock> BlockTable::load_block(const Piece& piece, RowRange ro
 bool BlockTable::has_counted_bins(RowRange shard, const Piece& piece, const PieceBlock& found) const {
   const BlockDescription& description = found.block.get_description();
   if (has_accepted_rules(found.block, rules_checksum_)) return true;
-  if (context_.kind == "prepare") return false;
+  if (is_preparation(context_)) return false;
   const std::shared_ptr<const RowClasses> classes = get_row_classes(context_, shard);
   return std::ranges::all_of(description.unverified_rows.get_ranges(), [&](Range offsets) {
     const RowRange rows =
@@ -138,7 +139,7 @@ bool BlockTable::contains_block(const Piece& piece, const BlockColumn& column) c
   if (!found) return false;
   if (has_accepted_rules(found->block, rules_checksum_)) return true;
   // A preparation replaces the block, and must neither count nor upload it.
-  if (context_.kind == "prepare") erase_content(get_key(piece, *rows, column, /*is_complete=*/false));
+  if (is_preparation(context_)) erase_content(get_key(piece, *rows, column, /*is_complete=*/false));
   return false;
 }
 

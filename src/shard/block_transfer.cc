@@ -6,6 +6,7 @@
 
 #include "blocks/job_blocks.h"
 #include "input/dataset.h"
+#include "shard/block_export.h"
 
 namespace exactsplit {
 namespace {
@@ -74,7 +75,7 @@ std::optional<Bytes> BlockTransfer::serve_blocks(RowRange shard, ByteView argume
   }
   const JobContext& context = source_.get_context();
   const PlannedReads reads = context.dataset->prefetch_reads(source_.list_reads(shard, columns));
-  Bytes blocks = source_.export_blocks(shard, columns);
+  Bytes blocks = export_blocks(source_, shard, columns);
   if (!columns.empty()) context.blocks->mark_exported(context.dataset->get_column_group(columns.front()->name));
   return blocks;
 }
@@ -123,7 +124,7 @@ void BlockFetcher::receive_blocks() {
   if (origin_ == BlockOrigin::kOtherHolder) return;
   // A block that fails its checksum is erased.
   for (const ManifestColumn* column : columns_) transfer_.source_.prefetch_column(shard_, *column);
-  for (const ManifestColumn* column : columns_) pins_.push_back(transfer_.source_.pin_blocks(shard_, *column));
+  for (const ManifestColumn* column : columns_) pins_.push_back(pin_blocks(transfer_.source_, shard_, *column));
   receive_replies(send_requests(shard_));
 }
 
@@ -132,7 +133,7 @@ void BlockFetcher::receive_replies(std::vector<Request> requests) {
     while (request.reply) {
       const std::optional<Bytes> blocks = std::exchange(request.reply, nullptr)->wait_for_reply();
       if (blocks) {
-        pins_.push_back(transfer_.source_.import_blocks(shard_, request.columns, *blocks));
+        pins_.push_back(import_blocks(transfer_.source_, shard_, request.columns, *blocks));
       } else if (request.target.column_group) {
         transfer_.record_declined(request.target);
         send_request(shard_, request);

@@ -35,7 +35,7 @@ void check_order(const Piece& piece, const RowOrder& order) {
 }  // namespace
 
 bool has_counted_rows(const JobContext& context, RowRange shard, const Piece& piece) {
-  if (context.job->settings.filter.empty() || context.kind == "prepare") return true;
+  if (context.job->settings.filter.empty() || is_preparation(context)) return true;
   if (piece.has_counted_rows == 0) {
     const std::shared_ptr<const RowClasses> classes = get_row_classes(context, shard);
     const bool has_rows =
@@ -48,7 +48,8 @@ bool has_counted_rows(const JobContext& context, RowRange shard, const Piece& pi
 
 PieceOrders::PieceOrders(const JobContext& context) : context_(context) {
   if (const std::optional<std::string>& column = context.job->settings.treatment.column)
-    rules_digest_ = compute_sha256(fmt::format("{}/{}", kBlockFormat, context.dataset->encode_column_rules(*column)));
+    rules_digest_ = compute_sha256(
+        fmt::format("{}/{}", kBlockFormat, context.dataset->encode_column_rules(*column, /*has_categories=*/false)));
 }
 
 bool PieceOrders::is_sorted(const Piece& piece) const {

@@ -5,7 +5,6 @@
 
 #include "cache/cache.h"
 #include "common/hash.h"
-#include "filter/file_pruning.h"
 #include "filter/filter_condition.h"
 #include "input/dataset.h"
 #include "input/text_batches.h"
@@ -14,6 +13,7 @@
 #include "shard/amount_reader.h"
 #include "shard/class_summary.h"
 #include "shard/piece_cache.h"
+#include "step/program_traits.h"
 
 namespace exactsplit {
 namespace {
@@ -137,8 +137,12 @@ CacheKey create_class_key(const JobContext& context, const RowIdentity& identity
   return {fmt::format("classes/{}/{}", compute_class_rules_digest(context), identity.digest)};
 }
 
+bool uses_filtered_rows(const JobContext& context) {
+  return get_program_traits(context.kind).uses_filtered_rows(context.parameters);
+}
+
 void record_filtered_rows(const JobContext& context, RowRange shard, const RowClasses& classes) {
-  if (!context.job->settings.filter.empty() && !uses_filtered_rows(context.kind, context.parameters))
+  if (!context.job->settings.filter.empty() && !uses_filtered_rows(context))
     context.dataset->record_filtered_rows(shard, classes);
 }
 
@@ -183,15 +187,13 @@ void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint
     apply_condition(*context.dataset, *condition, rows, final_pass);
 }
 
-RowPredicate ignore_filtered_rows(const JobContext& context, RowRange shard, RowRange rows, RangeSet* ignored_offsets) {
+RowPredicate ignore_filtered_rows(const JobContext& context, RowRange shard, RowRange rows, FilteredRows options) {
   if (context.job->settings.filter.empty()) return {};
   const std::shared_ptr<const RowClasses> classes = get_row_classes(context, shard);
-  FilteredRows is_filtered{std::span(*classes).subspan(rows.begin - shard.begin, rows.size()), classes,
-                           ignored_offsets};
-  // A read skips no row group for another type of predicate.
-  if (uses_filtered_rows(context.kind, context.parameters))
-    return [is_filtered](uint64_t offset) { return is_filtered(offset); };
-  return is_filtered;
+  options.classes = std::span(*classes).subspan(rows.begin - shard.begin, rows.size());
+  options.owner = classes;
+  if (uses_filtered_rows(context)) options.skips_row_groups = false;
+  return options;
 }
 
 std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, RowRange shard) {

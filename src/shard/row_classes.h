@@ -21,9 +21,8 @@ using RowClasses = std::vector<uint8_t>;
 inline RowPredicate ignore_filtered_rows(std::span<const uint8_t> classes) { return FilteredRows{.classes = classes}; }
 
 // The same for `rows` of `shard`. It is empty if the job has no filter. Otherwise it calls get_row_classes at once.
-// See FilteredRows for `ignored_offsets`.
-RowPredicate ignore_filtered_rows(const JobContext& context, RowRange shard, RowRange rows,
-                                  RangeSet* ignored_offsets = nullptr);
+// `options` supplies ignored_offsets, and may forbid to skip row groups, as the job's kind may.
+RowPredicate ignore_filtered_rows(const JobContext& context, RowRange shard, RowRange rows, FilteredRows options = {});
 
 // Sets the element of `classes` to kFilteredRowClass for each of `rows` that input.filter removes. Thread-safe.
 void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint8_t> classes);

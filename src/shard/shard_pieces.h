@@ -13,6 +13,9 @@
 
 namespace exactsplit {
 
+// Returns whether the job exists to store blocks. These serve any filter, so it also reads the filtered rows.
+bool is_preparation(const JobContext& context);
+
 // The rows that one input range of a shard has in one stripe: the unit of counting order and of a block.
 struct Piece {
   RowRange rows;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <nlohmann/json_fwd.hpp>
 #include <string_view>
 
 namespace exactsplit {
@@ -16,7 +17,11 @@ struct ProgramTraits {
   bool grows_policy = false;
   bool writes_output = false;  // To the directory in the parameter "output", which it commits before its outcome.
   bool moves_blocks = false;   // It exists to store blocks at their holders, even if it must send them there.
+  bool accepts_sums = false;   // An outcome, a weight_column or a propensity_column.
   uint64_t parameter_copy_count = kDefaultParameterCopyCount;
+  // Returns whether the job also uses the cells of filtered rows, and so must prune no file or row group. An evaluation
+  // looks for its customers among the training rows, and a profile describes whole columns.
+  bool (*uses_filtered_rows)(const nlohmann::json& parameters) = [](const nlohmann::json&) { return true; };
 };
 
 // Returns the default traits for an unknown `kind`, which validate_request refuses.

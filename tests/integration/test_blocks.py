@@ -82,6 +82,7 @@ def test_blocks_serve_other_filters_labels_features_and_memory_limits_after_rest
         {"input": {"filter": [{"column": "f0", "op": ">", "value": 0.3}]}},
         {"missing_values": {"f7": [0]}},
         {"features": FEATURES[:5]},
+        {"format": 1},
         two_treatments,
     ]:
         assert check_job(worker, tmp_path, job | members)[1] < 0.25, members

@@ -12,6 +12,7 @@
 #include "input/io/cache_generation.h"
 #include "jobs/memory/memory_demand.h"
 #include "model/policy.h"
+#include "step/program_traits.h"
 #include "store/content_object.h"
 #include "worker/inventory/inventory_service.h"
 
@@ -64,7 +65,7 @@ std::shared_ptr<Dataset> DatasetLoader::create_dataset(const std::shared_ptr<con
                                      policy ? &policy->settings : nullptr, is_pruned);
   };
   std::shared_ptr<Dataset> dataset = open_dataset({});
-  const std::vector<bool> is_pruned = uses_filtered_rows(record->kind, record->parameters)
+  const std::vector<bool> is_pruned = get_program_traits(record->kind).uses_filtered_rows(record->parameters)
                                           ? std::vector<bool>()
                                           : find_pruned_files(*dataset, job->settings.filter);
   if (!is_pruned.empty()) {

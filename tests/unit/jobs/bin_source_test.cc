@@ -11,6 +11,7 @@
 #include "input/inspection/file_inspection.h"
 #include "input/stripe_map.h"
 #include "model/job.h"
+#include "shard/block_export.h"
 #include "unit/jobs/simulated_cluster.h"
 
 namespace exactsplit {
@@ -91,8 +92,8 @@ TEST(BinSourceTest, ReadsAnyShardFromBlocksOfWholeStripes) {
     EXPECT_TRUE(prepared.source.list_reads(shard, prepared.columns).empty()) << seed;
     EXPECT_EQ(read_bins(prepared.source, shard, prepared.column), expected) << seed;
     EXPECT_EQ(*prepared.source.get_classes(shard), *fresh.source.get_classes(shard)) << seed;
-    EXPECT_EQ(prepared.source.export_blocks(shard, prepared.columns),
-              BlockWorker().source.export_blocks(shard, fresh.columns))
+    EXPECT_EQ(export_blocks(prepared.source, shard, prepared.columns),
+              export_blocks(BlockWorker().source, shard, fresh.columns))
         << seed;
   }
 }
@@ -115,14 +116,14 @@ TEST(BinSourceTest, FindsImportWithoutRoomOnlyWhileItIsPinned) {
   const BlockWorker sender;
   const BlockWorker receiver(/*cache_bytes=*/0);
   constexpr RowRange kShard{1000, kRowCount};
-  const Bytes encoded = sender.source.export_blocks(kShard, sender.columns);
-  std::shared_ptr<void> pin = receiver.source.import_blocks(kShard, receiver.columns, encoded);
+  const Bytes encoded = export_blocks(sender.source, kShard, sender.columns);
+  std::shared_ptr<void> pin = import_blocks(receiver.source, kShard, receiver.columns, encoded);
   EXPECT_TRUE(receiver.source.has_blocks(kShard, receiver.column));
   EXPECT_EQ(read_bins(receiver.source, kShard, receiver.column), read_bins(sender.source, kShard, sender.column));
   pin.reset();
   EXPECT_FALSE(receiver.source.has_blocks(kShard, receiver.column));
-  EXPECT_THROW(receiver.source.import_blocks(kShard, receiver.columns, encoded.substr(0, encoded.size() - 1)), Error);
-  EXPECT_THROW(receiver.source.import_blocks(kAllRows, receiver.columns, encoded), Error);
+  EXPECT_THROW(import_blocks(receiver.source, kShard, receiver.columns, encoded.substr(0, encoded.size() - 1)), Error);
+  EXPECT_THROW(import_blocks(receiver.source, kAllRows, receiver.columns, encoded), Error);
 }
 
 TEST(BinSourceTest, DiscardsBlockInAnotherRowOrder) {
@@ -130,8 +131,8 @@ TEST(BinSourceTest, DiscardsBlockInAnotherRowOrder) {
   constexpr RowRange kShard{0, kMaxStripeRows};
   const std::vector<uint16_t> expected =
       worker.source.order_rows<uint16_t>(kShard, worker.bin_input(worker.source, kShard, worker.column));
-  const Bytes other_rows = worker.source.export_blocks({kMaxStripeRows, 2 * kMaxStripeRows}, worker.columns);
-  worker.source.import_blocks(kShard, worker.columns, other_rows);
+  const Bytes other_rows = export_blocks(worker.source, {kMaxStripeRows, 2 * kMaxStripeRows}, worker.columns);
+  import_blocks(worker.source, kShard, worker.columns, other_rows);
   EXPECT_EQ(read_bins(worker.source, kShard, worker.column), expected);
 }
 
