@@ -446,6 +446,7 @@ components:
         id: {type: string}
         kind: {type: string}
         request_id: {type: string}
+        submitter: {type: string, description: "The name of the submitter's token, or empty for the cluster's own credentials"}
         is_repeated: {type: boolean, description: Only in the response to a repeated submission}
         submission_time_ms: {type: integer}
         state: {enum: [queued, running, waiting, succeeded, refused, cancelled, failed, unreadable]}
@@ -458,7 +459,7 @@ components:
         cause: {$ref: "#/components/schemas/Cause"}
     Cause:
       type: string
-      description: input_content, access_denied, newer_format, or empty for any other cause
+      description: input_content, access_denied, newer_format, forbidden, or empty for any other cause
     Progress:
       type: object
       required: [phase, detail, fraction, step_index, finished_tile_count, tile_count, activity_count, epoch, worker_count, row_count]
@@ -485,6 +486,7 @@ components:
         cause: {$ref: "#/components/schemas/Cause"}
         details: {type: object}
         job: {$ref: "#/components/schemas/Job"}
+        submitter: {type: string, description: Only if a token submitted the job}
         inventory: {type: string}
         release: {type: string}
         report: {type: object}

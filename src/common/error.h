@@ -24,6 +24,7 @@ enum class ErrorCause {
   kAccessDenied,  // kUnavailable: a server rejected the credentials or their permissions.
   kNewerFormat,   // kRefused: a stored object needs a later release.
   kMemoryLimit,   // kRefused: the work does not fit in this worker's --memory-limit. A larger worker may do it.
+  kForbidden,     // kRefused: the submitter's token does not allow it.
 };
 
 // The exception type of all expected failures. `what()` is shown to the user.

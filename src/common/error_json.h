@@ -11,6 +11,7 @@ namespace exactsplit {
 NLOHMANN_JSON_SERIALIZE_ENUM(ErrorCause, {{ErrorCause::kUnspecified, ""},
                                           {ErrorCause::kInputContent, "input_content"},
                                           {ErrorCause::kAccessDenied, "access_denied"},
-                                          {ErrorCause::kNewerFormat, "newer_format"}})
+                                          {ErrorCause::kNewerFormat, "newer_format"},
+                                          {ErrorCause::kForbidden, "forbidden"}})
 
 }  // namespace exactsplit

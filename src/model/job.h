@@ -23,7 +23,8 @@ struct JobInput {
   std::vector<std::string> paths;  // At least one. URIs, or paths as the document gives them.
   std::optional<uint64_t> expected_row_count;
   std::optional<std::string> inventory;  // Digest of a stored file list. The parser does not require it for local://.
-  SnapshotSelector snapshot;             // Of the table that `paths` names.
+  std::vector<std::string> allowed_prefixes;  // If there are any, a new inventory is confined to them.
+  SnapshotSelector snapshot;                  // Of the table that `paths` names.
   std::vector<std::string> optional_columns;  // These are missing in the rows of a plain file that lacks them.
   CsvOptions csv;
   std::vector<std::string> text_partitions;             // Partition columns that are read as spelled.

@@ -17,11 +17,12 @@ void list_jobs(const ListOptions& options) {
       ClusterClient(options.cluster)
           .request_json({.path = "/v1/jobs", .query = {{"limit", std::to_string(options.limit)}}});
   if (options.prints_json) return print_json(response);
-  static constexpr std::string_view kRowFormat = "{:<24}  {:<20}  {:<8}  {:<9}  {}";
-  print_line(fmt::format(kRowFormat, "ID", "SUBMITTED", "KIND", "STATE", "REQUEST ID"));
+  static constexpr std::string_view kRowFormat = "{:<24}  {:<20}  {:<8}  {:<9}  {:<12}  {}";
+  print_line(fmt::format(kRowFormat, "ID", "SUBMITTED", "KIND", "STATE", "SUBMITTER", "REQUEST ID"));
   for (const nlohmann::json& job : response.at("jobs")) {
+    const std::string submitter = job.value("submitter", "");
     print_line(fmt::format(kRowFormat, job.value("id", ""), format_timestamp(job.at("submission_time_ms")),
-                           job.value("kind", ""), job.value("state", ""),
+                           job.value("kind", ""), job.value("state", ""), submitter.empty() ? "-" : submitter,
                            job.value("request_id", nlohmann::json()).dump()));
   }
 }

@@ -7,6 +7,7 @@
 
 namespace exactsplit {
 
+class PathScope;
 class S3Client;
 class Store;
 
@@ -17,9 +18,10 @@ struct InputStorage {
     return *s3_client;
   }
 
-  std::filesystem::path data_directory;  // Root of local:// paths, or empty.
-  std::shared_ptr<S3Client> s3_client;   // From create_input_s3_client. Also for output.
-  Store* store = nullptr;                // The cluster's, if readers may keep derived data in it.
+  std::filesystem::path data_directory;    // Root of local:// paths, or empty.
+  std::shared_ptr<S3Client> s3_client;     // From create_input_s3_client. Also for output.
+  Store* store = nullptr;                  // The cluster's, if readers may keep derived data in it.
+  std::shared_ptr<const PathScope> scope;  // If set, files outside it are neither listed, pinned nor opened.
 };
 
 }  // namespace exactsplit

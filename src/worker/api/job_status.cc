@@ -122,6 +122,7 @@ nlohmann::json describe_job(const JobRecord& record, const Outcome* outcome) {
   nlohmann::json status{{"id", record.id},
                         {"kind", record.kind},
                         {"request_id", record.request_id},
+                        {"submitter", record.submitter},
                         {"submission_time_ms", record.submission_time_ms},
                         {"state", outcome != nullptr ? get_state_name(outcome->state) : "running"}};
   if (outcome == nullptr) return status;

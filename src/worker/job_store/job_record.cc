@@ -110,6 +110,7 @@ nlohmann::json describe_outcome(const Outcome& outcome) {
                              {"completion_time_ms", outcome.completion_time_ms}};
   // Auditors record a bundle's digest, so the outcome of a succeeded job must gain no key in a later release.
   if (outcome.cause != ErrorCause::kUnspecified) document["cause"] = outcome.cause;
+  if (!outcome.submitter.empty()) document["submitter"] = outcome.submitter;
   return document;
 }
 
@@ -130,6 +131,11 @@ Bytes encode_job_record(const JobRecord& record) {
   // Earlier releases ignore these keys, so their workers can still show and cancel the job.
   if (!record.release.empty()) document["release"] = record.release;
   if (!record.pool_id.empty()) document["pool_id"] = record.pool_id;
+  if (!record.submitter.empty()) {
+    document.update({{"submitter", record.submitter},
+                     {"input_prefixes", record.input_prefixes},
+                     {"output_prefixes", record.output_prefixes}});
+  }
   if (!record.request_digest.empty()) document["request_digest"] = record.request_digest;
   if (record.default_reader_version != 0) document["default_reader_version"] = record.default_reader_version;
   if (!record.output_volume.mount_point.empty()) document["output_volume"] = record.output_volume;
@@ -154,6 +160,9 @@ JobRecord decode_job_record(ByteView bytes, RecordContent content) {
     document.at("submission_time_ms").get_to(record.submission_time_ms);
     record.release = document.value("release", "");
     record.pool_id = document.value("pool_id", "");
+    record.submitter = document.value("submitter", "");
+    record.input_prefixes = document.value("input_prefixes", std::vector<std::string>());
+    record.output_prefixes = document.value("output_prefixes", std::vector<std::string>());
     record.request_digest = document.value("request_digest", "");
     record.default_reader_version = document.value("default_reader_version", 0U);
     record.output_volume = document.value("output_volume", Volume());
@@ -210,6 +219,7 @@ Outcome decode_outcome(Bytes bytes, RecordContent content) {
         outcome.cause = document.value("cause", ErrorCause::kUnspecified);
         outcome.details = document.at("details");
         outcome.job_document = document.at("job");
+        outcome.submitter = document.value("submitter", "");
         document.at("inventory").get_to(outcome.inventory_digest);
         document.at("release").get_to(outcome.release);
         outcome.run_report = document.at("report");

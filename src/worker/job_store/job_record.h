@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/bytes.h"
 #include "common/error.h"
@@ -27,6 +28,11 @@ struct JobRecord {
   std::string request_id;  // Empty if the client gave none.
   // The SHA-256 of the submission's body. Empty without a request_id, and in records of release 0.4.1 and earlier.
   std::string request_digest;
+  // The name and the prefixes of the submitter's token. All are empty for the cluster's own credentials, which have no
+  // restriction, and in records of release 0.5.0 and earlier.
+  std::string submitter;
+  std::vector<std::string> input_prefixes;
+  std::vector<std::string> output_prefixes;
   std::string kind;
   nlohmann::json job_document;      // The job file, with absolute input paths and the key "format".
   bool has_default_format = false;  // Whether set_job_document added that key. Not stored.
@@ -65,6 +71,7 @@ struct Outcome {
   // JobStore::save_outcome sets the remaining members.
   std::string result_digest;
   nlohmann::json job_document;
+  std::string submitter;
   std::string release;
   int64_t completion_time_ms = 0;
   uint64_t record_checksum = 0;  // 0 in outcomes of release 0.2.0 and earlier.

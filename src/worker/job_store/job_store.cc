@@ -257,6 +257,7 @@ bool JobStore::is_save_complete(const JobRecord& record, const Outcome& outcome)
 std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, Outcome outcome) {
   if (outcome.state == OutcomeState::kSucceeded) outcome.result_digest = compute_sha256(outcome.result);
   outcome.job_document = record.job_document;
+  outcome.submitter = record.submitter;
   outcome.record_checksum = record.checksum;
   outcome.release = get_release();
   outcome.completion_time_ms = get_unix_time_ms();
