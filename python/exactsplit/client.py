@@ -20,7 +20,7 @@ from .errors import ExactsplitError, RefusedError, UnavailableError
 from .jobs import URI_PATTERN, JobArgument, PathArgument, load_job
 from .outputs import LOCAL_SCHEME, PinnedInput, list_input_paths
 from .program import find_program, run_program
-from .results import JobResult, JobStatus, Policy
+from .results import JobResult, JobStatus, Policy, Priority
 from .transport import Transport
 
 LONG_POLL_MILLISECONDS = 500
@@ -63,12 +63,21 @@ class Client:
         self._program = program
         self._job_file_paths: dict[str, tuple[str, ...]] = {}
 
-    def run_job(self, job: JobArgument, *, request_id: str | None = None, worker_count: int = 0) -> JobResult:
+    def run_job(
+        self, job: JobArgument, *, request_id: str | None = None, worker_count: int = 0, priority: Priority = "normal"
+    ) -> JobResult:
         """Calls submit_job and wait_for_job."""
-        return self.wait_for_job(self.submit_job(job, request_id=request_id, worker_count=worker_count))
+        return self.wait_for_job(
+            self.submit_job(job, request_id=request_id, worker_count=worker_count, priority=priority)
+        )
 
     def run_jobs(
-        self, jobs: Iterable[JobArgument], *, request_id: str | None = None, worker_count: int = 0
+        self,
+        jobs: Iterable[JobArgument],
+        *,
+        request_id: str | None = None,
+        worker_count: int = 0,
+        priority: Priority = "normal",
     ) -> list[JobResult | ExactsplitError]:
         """Runs the jobs at the same time. Returns, in their order, each one's result or the error that it raised.
 
@@ -86,21 +95,34 @@ class Client:
                 return error
 
         job_ids = [
-            try_call(self.submit_job, job, request_id=request_id and f"{request_id}/{index}", worker_count=worker_count)
+            try_call(
+                self.submit_job,
+                job,
+                request_id=request_id and f"{request_id}/{index}",
+                worker_count=worker_count,
+                priority=priority,
+            )
             for index, job in enumerate(jobs)
         ]
         return [try_call(self.wait_for_job, job_id) if isinstance(job_id, str) else job_id for job_id in job_ids]
 
-    def submit_job(self, job: JobArgument, *, request_id: str | None = None, worker_count: int = 0) -> str:
+    def submit_job(
+        self, job: JobArgument, *, request_id: str | None = None, worker_count: int = 0, priority: Priority = "normal"
+    ) -> str:
         """Returns the job's id once the job is durable. `job` is a job file or its content.
 
         Repeating a `request_id` returns the same job, with a warning. A `worker_count` of 0 selects as many workers
-        as help the job.
+        as help the job. A job of a higher `priority` suspends the others.
         """
-        return self._submit_request(job, request_id, worker_count)
+        return self._submit_request(job, request_id, worker_count, priority)
 
     def prepare_data(
-        self, job: JobArgument, *, output: PathArgument | None = None, worker_count: int = 0
+        self,
+        job: JobArgument,
+        *,
+        output: PathArgument | None = None,
+        worker_count: int = 0,
+        priority: Priority = "normal",
     ) -> dict[str, Any]:
         """Stores the job's binned rows on the workers, and also in `output`, a shared directory or an s3:// prefix.
 
@@ -109,7 +131,7 @@ class Client:
         parameters = {}
         if output is not None:
             parameters["output"] = str(output) if URI_PATTERN.match(str(output)) else str(Path(output).resolve())
-        job_id = self._submit_request(job, None, worker_count, kind="prepare", parameters=parameters)
+        job_id = self._submit_request(job, None, worker_count, priority, kind="prepare", parameters=parameters)
         self._wait_for_success(job_id)
         return dict(self._transport.request_json(_get_job_path(job_id, "/result")))
 
@@ -186,9 +208,13 @@ class Client:
         self._transport.add_addresses(addresses)
         return addresses
 
-    def _submit_request(self, job: JobArgument, request_id: str | None, worker_count: int, **members: Any) -> str:
+    def _submit_request(
+        self, job: JobArgument, request_id: str | None, worker_count: int, priority: Priority, **members: Any
+    ) -> str:
         document = load_job(job)
         body = {"job": document, "request_id": request_id or secrets.token_hex(12), "worker_count": worker_count}
+        if priority != "normal":  # Workers up to release 0.5.0 refuse the key.
+            body["priority"] = priority
         if (live_count := len(self.discover_workers())) < worker_count:
             warnings.warn(f"worker_count={worker_count} exceeds the cluster's {live_count} live workers", stacklevel=3)
         status = self._transport.request_json("/v1/jobs" + self._submit_listing(document, request_id), body | members)

@@ -227,6 +227,9 @@ class JobResult:
     report: dict[str, Any] = field(repr=False)
 
 
+Priority = Literal["high", "normal", "low"]
+
+
 @dataclass(frozen=True)
 class JobStatus:
     """The status of the HTTP API. A member that does not apply to `state` is None."""
@@ -242,6 +245,7 @@ class JobStatus:
     details: dict[str, Any] | None
     error: str | None
     store_error: str | None = None
+    priority: Priority | None = None
 
 
 def load_policy(path: PathArgument) -> Policy:

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/files.h"
+#include "common/job_priority.h"
 #include "model/text.h"
 #include "net/address.h"
 #include "net/socket.h"
@@ -65,15 +66,22 @@ void ClusterOptions::add_connection_options(CommandLine command, Presence cluste
   command.add_duration_option("--timeout", timeout, "Exit with code 3 after this time without progress");
 }
 
+void ClusterOptions::add_priority_option(CommandLine command) {
+  command.add_option("--priority", priority, "high, normal or low. A job of a higher priority suspends the others");
+}
+
 void ClusterOptions::add_job_options(CommandLine command) {
   command.add_count_option("--workers", worker_count,
                            "Number of workers in the plan. Without --cluster they are started on this machine");
+  add_priority_option(command);
   add_connection_options(command);
   resources.add_options(command);
 }
 
 ClusterClient::ClusterClient(const ClusterOptions& options)
-    : timeout_(options.timeout), requested_worker_count_(options.worker_count) {
+    : timeout_(options.timeout), requested_worker_count_(options.worker_count), priority_(options.priority) {
+  if (std::ranges::count(kPriorityNames, priority_) == 0)
+    throw_refused("invalid --priority {:?}: expected high, normal or low", priority_);
   WorkerArguments arguments = options.resources.format_arguments();
   if (!options.store_uri.empty()) arguments["--store"] = options.store_uri;
   if (!options.addresses.empty()) {

@@ -22,10 +22,12 @@ struct ClusterOptions {
   CredentialsOption credentials;
   std::chrono::milliseconds timeout = std::chrono::minutes(10);
   uint32_t worker_count = 0;  // 0: one temporary worker, or as many of the cluster's as help the job.
+  std::string priority = "normal";
   WorkerResources resources;
 
   // Declares --cluster, --credentials and --timeout, and --store unless --cluster is required.
   void add_connection_options(CommandLine command, Presence cluster_presence = Presence::kOptional);
+  void add_priority_option(CommandLine command);
   // Declares those, --workers and the resources of temporary workers: for commands that read rows.
   void add_job_options(CommandLine command);
 };
@@ -39,6 +41,7 @@ class ClusterClient {
   [[nodiscard]] std::chrono::milliseconds get_timeout() const { return timeout_; }
   // Returns the `worker_count` of a submission.
   [[nodiscard]] uint32_t get_requested_worker_count() const { return requested_worker_count_; }
+  [[nodiscard]] const std::string& get_priority() const { return priority_; }
 
   // Adds the cluster's other workers as alternatives, if few addresses are known.
   void discover_workers();
@@ -76,6 +79,7 @@ class ClusterClient {
 
   std::chrono::milliseconds timeout_;
   uint32_t requested_worker_count_;
+  std::string priority_;
   Credentials credentials_;
   std::unique_ptr<TemporaryCluster> temporary_cluster_;
   std::vector<std::string> addresses_;

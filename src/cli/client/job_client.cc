@@ -79,13 +79,15 @@ std::string get_job_path(const std::string& job_id, std::string_view suffix) {
 
 nlohmann::json submit_job(ClusterClient& client, const JobRequest& request) {
   client.warn_of_missing_workers();
-  const nlohmann::json body = {{"kind", request.kind},
-                               {"job", request.job},
-                               {"parameters", request.parameters},
-                               {"request_id", request.request_id.empty() ? std::string(request.random_id_prefix) +
-                                                                               encode_hex(generate_random_bytes(12))
-                                                                         : request.request_id},
-                               {"worker_count", client.get_requested_worker_count()}};
+  nlohmann::json body = {{"kind", request.kind},
+                         {"job", request.job},
+                         {"parameters", request.parameters},
+                         {"request_id", request.request_id.empty() ? std::string(request.random_id_prefix) +
+                                                                         encode_hex(generate_random_bytes(12))
+                                                                   : request.request_id},
+                         {"worker_count", client.get_requested_worker_count()}};
+  // Workers up to release 0.5.0 refuse the key.
+  if (client.get_priority() != "normal") body["priority"] = client.get_priority();
   // The worker may search the store for the policy, and a retry at another worker would repeat that search.
   constexpr std::chrono::milliseconds kMaxSearchTime{60000};
   const auto search_time = request.parameters.contains("policy") ? std::min(client.get_timeout() / 4, kMaxSearchTime)

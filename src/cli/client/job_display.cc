@@ -49,7 +49,7 @@ void print_job_status(const nlohmann::json& status, bool prints_json) {
   print_field("id", status.at("id"));
   print_field("state", describe_job_state(status));
   if (!status.value("submitter", "").empty()) print_field("submitter", status.at("submitter"));
-  for (const char* key : {"kind", "request_id", "error", "store_error", "result_digest"}) {
+  for (const char* key : {"kind", "priority", "request_id", "error", "store_error", "result_digest"}) {
     if (status.contains(key)) print_field(key, status.at(key));
   }
   for (const std::string name : {"submission_time", "completion_time"}) {

@@ -30,6 +30,7 @@ void add_submit_command(CommandLine parent) {
   options->cluster.add_connection_options(command, Presence::kRequired);
   command.add_count_option("--workers", options->cluster.worker_count,
                            "Number of workers in the plan. Default: as many as help the job");
+  options->cluster.add_priority_option(command);
   command.add_option("--request-id", options->request_id, "Repeating the command with this id returns the same job");
   command.add_flag("--json", options->prints_json, "Print the job's status as JSON");
   command.set_action(submit_job_file, options);

@@ -39,7 +39,7 @@ constexpr IntegerParameter kLimitParameter{"limit", 100, 1, 10000};
 JobRecord parse_submission(ByteView body) {
   const nlohmann::json document = parse_strict_json(body, "submission");
   const JsonField submission(document, "submission");
-  submission.check_keys({"job", "kind", "parameters", "request_id", "worker_count"});
+  submission.check_keys({"job", "kind", "parameters", "priority", "request_id", "worker_count"});
   JobRecord record{.kind = "train"};
   set_job_document(submission.get_member("job").get_json(), kLatestResultFormat, record);
   if (const auto kind = submission.find_member("kind")) record.kind = kind->get_string();
@@ -57,6 +57,8 @@ JobRecord parse_submission(ByteView body) {
   if (const auto worker_count = submission.find_member("worker_count")) {
     record.worker_count = worker_count->get_integer(0, kMaxWorkerCount);
   }
+  if (const auto priority = submission.find_member("priority"))
+    record.priority = static_cast<JobPriority>(priority->get_name_index(kPriorityNames));
   record.id = create_job_id(record.request_id);
   if (!record.request_id.empty()) record.request_digest = compute_sha256(body);
   return record;

@@ -121,6 +121,7 @@ HttpResponse get_progress(ApiContext& context, const HttpRequest& request) {
 nlohmann::json describe_job(const JobRecord& record, const Outcome* outcome) {
   nlohmann::json status{{"id", record.id},
                         {"kind", record.kind},
+                        {"priority", get_priority_name(record.priority)},
                         {"request_id", record.request_id},
                         {"submitter", record.submitter},
                         {"submission_time_ms", record.submission_time_ms},

@@ -76,7 +76,7 @@ bool have_same_request(const JobRecord& first, const JobRecord& second) {
   nlohmann::json document = first.job_document;
   if (first.has_default_format && second.has_default_format) document["format"] = second.job_document.at("format");
   return document == second.job_document && first.kind == second.kind && first.parameters == second.parameters &&
-         first.worker_count == second.worker_count;
+         first.worker_count == second.worker_count && first.priority == second.priority;
 }
 
 bool is_outcome_of(const Outcome& outcome, const JobRecord& record) {
@@ -130,6 +130,7 @@ Bytes encode_job_record(const JobRecord& record) {
                           {"submission_time_ms", record.submission_time_ms}};
   // Earlier releases ignore these keys, so their workers can still show and cancel the job.
   if (!record.release.empty()) document["release"] = record.release;
+  if (record.priority != JobPriority::kNormal) document["priority"] = get_priority_name(record.priority);
   if (!record.pool_id.empty()) document["pool_id"] = record.pool_id;
   if (!record.submitter.empty()) {
     document.update({{"submitter", record.submitter},
@@ -156,6 +157,8 @@ JobRecord decode_job_record(ByteView bytes, RecordContent content) {
     set_job_document(document.at("job"), 1, record);
     record.parameters = document.at("parameters");
     document.at("worker_count").get_to(record.worker_count);
+    if (const auto priority = JsonField(document, "job record").find_member("priority"))
+      record.priority = static_cast<JobPriority>(priority->get_name_index(kPriorityNames));
     document.at("acceptor").get_to(record.acceptor);
     document.at("submission_time_ms").get_to(record.submission_time_ms);
     record.release = document.value("release", "");

@@ -9,6 +9,7 @@
 #include "common/bytes.h"
 #include "common/error.h"
 #include "common/job_id.h"
+#include "common/job_priority.h"
 #include "common/mount.h"
 #include "common/worker_identity.h"
 #include "model/job.h"
@@ -38,6 +39,7 @@ struct JobRecord {
   bool has_default_format = false;  // Whether set_job_document added that key. Not stored.
   nlohmann::json parameters = nlohmann::json::object();
   uint32_t worker_count = 0;  // Requested number of members. 0 is automatic.
+  JobPriority priority = JobPriority::kNormal;
   Incarnation acceptor = 0;
   int64_t submission_time_ms = 0;  // Unix time on the acceptor's clock.
   // The acceptor's release, whose defaults the job has, and its pool. Empty in records of release 0.4.1 and earlier.
