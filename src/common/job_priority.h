@@ -15,4 +15,9 @@ inline std::string_view get_priority_name(JobPriority priority) {
   return kPriorityNames.at(static_cast<size_t>(priority));
 }
 
+// Returns 0 for low, 1 for normal and 2 for high.
+inline int get_priority_level(JobPriority priority) {
+  return priority == JobPriority::kLow ? 0 : priority == JobPriority::kNormal ? 1 : 2;
+}
+
 }  // namespace exactsplit

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "common/job_priority.h"
 #include "common/mount.h"
 #include "common/task_runner.h"
 #include "step/step.h"
@@ -36,6 +37,7 @@ struct JobContext {
   std::string kind;              // Selects the program: "train", "freeze", ...
   nlohmann::json parameters;     // Arguments that are specific to `kind`.
   Volume output_volume;          // Of an apply job.
+  JobPriority priority = JobPriority::kNormal;
   std::shared_ptr<const Job> job;
   // Returns the stored manifest that the job cites, if it does. Blocks while that is on its way, so call it late.
   std::function<std::shared_ptr<const Manifest>()> load_manifest;

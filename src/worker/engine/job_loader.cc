@@ -85,6 +85,7 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
           .kind = record->kind,
           .parameters = record->parameters,
           .output_volume = record->output_volume,
+          .priority = record->priority,
           .job = job,
           .load_manifest = std::move(load_manifest),
           .cluster = {content.initial_worker_count(), capacity.thread_count(), capacity.cache_bytes(),
