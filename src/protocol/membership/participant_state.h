@@ -27,6 +27,8 @@ struct ParticipantOptions {
   std::function<std::optional<wire::MemoryRefusal>(const wire::JobSummary&)> find_memory_refusal =
       [](const wire::JobSummary&) { return std::nullopt; };
   std::function<bool()> is_store_available = [] { return true; };
+  // Returns whether jobs of a higher priority keep the threads busy. Waiting for them is no stall.
+  std::function<bool()> is_outranked = [] { return false; };
   // Returns whether the job should yield its memory before the stall timeout, if no worker can process some rows.
   std::function<bool()> requests_suspension = [] { return false; };
   // Returns how many jobs precede this one in the worker's admission queue, or a positive lower bound of that.

@@ -8,8 +8,9 @@
 
 namespace exactsplit {
 
-// Marks the jobs that are much smaller than the largest one on this worker, and gives them threads of their own if
-// the memory allows that. Not thread-safe.
+// Marks the urgent jobs of this worker, and gives them threads of their own if the memory allows that. A job is urgent
+// if no other has a higher priority, and it is far smaller than another, or has a high priority and another does not.
+// Not thread-safe.
 class JobClassifier {
  public:
   // The referenced objects must outlive the classifier.
@@ -20,8 +21,8 @@ class JobClassifier {
   void remove_job(TaskQueue& queue);
 
  private:
-  struct JobSize {
-    double cell_count = 0;
+  struct ClassifiedJob {
+    JobClass job_class;
     uint64_t scratch_bytes = 0;  // Of one thread.
   };
 
@@ -30,8 +31,8 @@ class JobClassifier {
   TaskPool& pool_;
   MemoryBudget& budget_;
   Cache& cache_;
-  std::map<TaskQueue*, JobSize> jobs_;
-  uint64_t reserved_bytes_ = 0;  // For each thread of small jobs.
+  std::map<TaskQueue*, ClassifiedJob> jobs_;
+  uint64_t reserved_bytes_ = 0;  // For each thread of urgent jobs.
 };
 
 }  // namespace exactsplit

@@ -42,6 +42,8 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
            .cache_bytes = resources.memory_budget.get_cache_bytes(),
            .find_memory_refusal = std::bind_front(find_memory_refusal, std::cref(resources.memory_budget)),
            .is_store_available = [&resources] { return !resources.services.worker_directory.is_renewal_overdue(); },
+           .is_outranked =
+               [this, &resources] { return loader_->get_task_queue().is_outranked(resources.options.failure_timeout); },
            .requests_suspension =
                [this, &admission_queue] { return !admission_queue.empty() && error_handler_.has_output_error(); },
            .count_predecessors = [this] { return admission_.get_ticket().count_predecessors(); },

@@ -8,12 +8,12 @@ namespace exactsplit {
 namespace {
 
 // The protocol accepts its messages in any order.
-Channel select_channel(const wire::Message& message, size_t header_size, bool is_small_job) {
+Channel select_channel(const wire::Message& message, size_t header_size, bool is_urgent) {
   constexpr size_t kMaxControlHeaderSize = size_t{32} << 10;
   const bool is_short_round_message =
       (message.has_start() || message.has_report()) && header_size <= kMaxControlHeaderSize;
   if (!is_bulk_message(message) || is_short_round_message) return Channel::kControl;
-  return is_small_job ? Channel::kSmallJobs : Channel::kBulk;
+  return is_urgent ? Channel::kSmallJobs : Channel::kBulk;
 }
 
 bool is_first_round(const wire::Message& message) {
@@ -39,7 +39,7 @@ void MessageSender::send_message(SendMessage action, const RunReport& report) {
   Bytes header = action.message.SerializeAsString();
   bytes_sent_ += header.size() + action.payload.size();
   ++messages_sent_;
-  const Channel channel = select_channel(action.message, header.size(), context_.loader->get_task_queue().is_small());
+  const Channel channel = select_channel(action.message, header.size(), context_.loader->get_task_queue().is_urgent());
   try {
     context_.resources.services.transport.send_frame(action.peer, channel, std::move(header), std::move(action.payload),
                                                      compute_checksum(context_.get_job_id()));

@@ -124,6 +124,7 @@ wire::JobSummary SnapshotLoader::create_summary(const std::shared_ptr<const Inve
   summary.set_record_checksum(record->checksum);
   summary.set_submission_time_ms(record->submission_time_ms);
   summary.set_priority(static_cast<uint32_t>(record->priority));
+  summary.set_submitter(record->submitter);
   summary.set_row_count(dataset->get_row_count());
   summary.set_column_count(job->columns.size());
   summary.set_class_count(job->settings.get_class_count());

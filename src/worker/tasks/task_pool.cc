@@ -1,8 +1,8 @@
 #include "worker/tasks/task_pool.h"
 
 #include <algorithm>
-#include <limits>
-#include <optional>
+#include <cmath>
+#include <span>
 
 #include "common/error.h"
 #include "common/reading_scope.h"
@@ -12,21 +12,28 @@
 namespace exactsplit {
 namespace {
 
-// Small jobs may have all threads for this long, if they have left them to the others for as long before.
+// Urgent jobs may have all threads for this long, if they have left them to the others for as long before.
 constexpr double kMaxBurstSeconds = 1;
 // Beyond that, their next task waits until the others have made up for this much.
 constexpr double kMaxDebtSeconds = 0.05;
-// With equal shares, all small jobs of a burst would end as late as the last. So the smallest and oldest goes first,
+// With equal shares, all jobs of a burst would end as late as the last. So the smallest and oldest goes first,
 // until it has had all threads for this much longer than another.
 constexpr double kMaxLeadSeconds = 1;
-// A task keeps its thread for this long while a job of its own group waits. Ending it costs an encoding and a merge.
+// A share that waited for its peers keeps a little of the time that it did not use, so short steps run first.
+constexpr double kMaxShareCreditSeconds = 0.05;
+// The ratio of the times of two adjacent priorities.
+constexpr double kPriorityWeight = 16;
+// A task keeps its thread for this long while a job of at most its priority waits. Ending it costs an encoding and a
+// merge.
 constexpr double kTimeSliceSeconds = 1;
 // Replacement threads block in turn if they run the first tasks on further files of a hung mount.
 constexpr size_t kMaxReplacementsPerThread = 8;
 constexpr std::chrono::seconds kReplacementIdleTimeout{1};
 
 thread_local TaskLabel current_label;
-thread_local bool is_on_small_job_thread = false;
+
+// Returns the virtual time of one second of a task.
+double get_virtual_rate(JobPriority priority) { return std::pow(kPriorityWeight, 1 - get_priority_level(priority)); }
 
 // The shared state of one run_parallel call. Its helper tasks may start after the call has returned.
 class ParallelLoop {
@@ -86,24 +93,24 @@ TaskPool::TaskPool(size_t thread_count) : thread_count_(thread_count) {
 TaskPool::~TaskPool() {
   const std::lock_guard lock(mutex_);
   is_stopping_ = true;
-  small_job_memory_.reset();
+  urgent_thread_memory_.reset();
   notify_all_threads();
 }
 
-void TaskPool::replace_small_job_threads(std::shared_ptr<void> scratch_memory, size_t thread_count) {
+void TaskPool::replace_urgent_threads(std::shared_ptr<void> scratch_memory, size_t thread_count) {
   const std::lock_guard lock(mutex_);
-  if (scratch_memory == small_job_memory_) return;
-  small_job_memory_ = std::move(scratch_memory);
+  if (scratch_memory == urgent_thread_memory_) return;
+  urgent_thread_memory_ = std::move(scratch_memory);
   notify_all_threads();
   join_ended_threads();
-  for (size_t index = 0; small_job_memory_ && index < thread_count; ++index) {
+  for (size_t index = 0; urgent_thread_memory_ && index < thread_count; ++index) {
     try {
-      threads_.push_back(std::async(std::launch::async, [this, memory = small_job_memory_]() mutable noexcept {
+      threads_.push_back(std::async(std::launch::async, [this, memory = urgent_thread_memory_]() mutable noexcept {
         run_tasks(std::exchange(memory, nullptr));
       }));
     } catch (const std::system_error&) {
-      // The process is at its thread limit. Without a thread of their own, small jobs use the regular ones.
-      if (index == 0) small_job_memory_.reset();
+      // The process is at its thread limit. Without a thread of their own, urgent jobs use the regular ones.
+      if (index == 0) urgent_thread_memory_.reset();
       return;
     }
   }
@@ -162,76 +169,96 @@ double TaskPool::get_task_seconds() const {
 
 void TaskPool::notify_all_threads() {
   regular_.task_available.notify_all();
-  small_.task_available.notify_all();
+  urgent_.task_available.notify_all();
   replacement_task_available_.notify_all();
 }
 
-void TaskPool::update_small_job_credit() {
-  const double rate = static_cast<double>(regular_.running_count) - static_cast<double>(small_.running_count);
+void TaskPool::update_urgent_credit() {
+  const double weight = urgent_.priority_level > regular_.priority_level ? kPriorityWeight - 1 : 1;
+  const double rate = weight * static_cast<double>(regular_.running_count) - static_cast<double>(urgent_.running_count);
   const auto thread_count = static_cast<double>(thread_count_);
-  small_job_credit_seconds_ = std::clamp(small_job_credit_seconds_ + rate * credit_stopwatch_.restart(),
-                                         -kMaxDebtSeconds * thread_count, kMaxBurstSeconds * thread_count);
+  urgent_credit_seconds_ = std::clamp(urgent_credit_seconds_ + rate * credit_stopwatch_.restart(),
+                                      -kMaxDebtSeconds * thread_count, kMaxBurstSeconds * thread_count);
 }
 
 void TaskPool::change_running_count(Group& group, int change) {
-  update_small_job_credit();
+  update_urgent_credit();
   group.running_count += change;
-  is_preemption_possible = small_.running_count + regular_.running_count > thread_count_;
+  is_preemption_possible = urgent_.running_count + regular_.running_count > thread_count_;
+}
+
+bool TaskPool::can_serve(ThreadKind kind, const QueueState& queue) const {
+  if (queue.running_count >= thread_count_) return false;
+  if (kind == ThreadKind::kReplacement) return !queue.is_input_blocked || queue.is_cancelled;
+  if (!may_use_urgent_thread(queue)) return kind == ThreadKind::kRegular;
+  return urgent_.running_count < thread_count_;
+}
+
+bool TaskPool::has_exhausted_lead(const QueueState& queue) const {
+  const double min_seconds = queue.virtual_seconds - kMaxLeadSeconds * static_cast<double>(thread_count_);
+  return std::ranges::any_of(ready_queues_, [&](const auto& other) {
+    return other->share == queue.share && other->virtual_seconds < min_seconds;
+  });
 }
 
 std::shared_ptr<TaskPool::QueueState> TaskPool::select_queue(ThreadKind kind) {
-  update_small_job_credit();
-  double max_virtual_seconds = std::numeric_limits<double>::max();
-  for (const std::shared_ptr<QueueState>& queue : ready_queues_) {
-    if (!queue->is_small) continue;
-    max_virtual_seconds =
-        std::min(max_virtual_seconds, queue->virtual_seconds + kMaxLeadSeconds * static_cast<double>(thread_count_));
-  }
+  update_urgent_credit();
+  // The tasks of an ended job do nothing but free its memory.
   const auto get_order = [&](const QueueState& queue) {
-    const bool may_lead = queue.is_small && queue.virtual_seconds <= max_virtual_seconds;
-    return std::tuple(queue.is_small == (small_job_credit_seconds_ < 0), !may_lead,
-                      may_lead ? queue.cell_count : queue.virtual_seconds, queue.creation_time);
+    const bool may_lead = !has_exhausted_lead(queue);
+    return std::tuple(!queue.is_cancelled, queue.is_urgent == (urgent_credit_seconds_ < 0),
+                      queue.share->virtual_seconds, !may_lead,
+                      may_lead ? queue.job_class.cell_count : queue.virtual_seconds, queue.job_class.submission_time_ms,
+                      queue.creation_time);
   };
   std::shared_ptr<QueueState> selected;
   for (const std::shared_ptr<QueueState>& queue : ready_queues_) {
-    const bool is_served = kind == ThreadKind::kReplacement
-                               ? !queue->is_input_blocked || queue->is_cancelled
-                               : needs_small_job_thread(*queue) == (kind == ThreadKind::kSmallJob);
-    if (!is_served || queue->running_count >= thread_count_) continue;
-    if (!selected || get_order(*queue) < get_order(*selected)) selected = queue;
+    if (can_serve(kind, *queue) && (!selected || get_order(*queue) < get_order(*selected))) selected = queue;
   }
   return selected;
 }
 
+void TaskPool::assign_class(QueueState& queue, JobClass job_class) {
+  std::erase_if(shares_, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<Share>& entry = shares_[{job_class.is_urgent, job_class.priority, job_class.submitter}];
+  queue.is_urgent = job_class.is_urgent;
+  queue.job_class = std::move(job_class);
+  std::shared_ptr<Share> share = entry.lock();
+  if (!share) entry = share = std::make_shared<Share>(get_group(queue).virtual_seconds - kMaxShareCreditSeconds);
+  if (share == queue.share) return;
+  share->virtual_seconds = std::max(share->virtual_seconds, get_group(queue).virtual_seconds - kMaxShareCreditSeconds);
+  queue.virtual_seconds = share->max_queue_seconds;
+  queue.share = std::move(share);
+  if (!queue.tasks.empty()) notify_all_threads();
+}
+
 void TaskPool::run_tasks(const std::shared_ptr<void>& scratch_memory) {
-  const bool is_small_job_thread = scratch_memory != nullptr;
-  is_on_small_job_thread = is_small_job_thread;
+  const bool is_urgent_thread = scratch_memory != nullptr;
+  current_kind = is_urgent_thread ? ThreadKind::kUrgent : ThreadKind::kRegular;
   std::unique_lock lock(mutex_);
   const auto thread = thread_states_.add_thread(/*is_replacement=*/false);
-  while (!is_small_job_thread || scratch_memory == small_job_memory_) {
-    const std::shared_ptr<QueueState> queue =
-        select_queue(is_small_job_thread ? ThreadKind::kSmallJob : ThreadKind::kRegular);
-    // The kernel's shares would give small jobs more than half, because their I/O threads compete too.
-    if (queue && is_small_job_thread && small_job_credit_seconds_ < 0 && regular_.running_count != 0 &&
-        !has_blocked_input_) {
-      small_.task_available.wait_for(lock, std::chrono::duration<double>(kMaxDebtSeconds / 4));
+  while (!is_urgent_thread || scratch_memory == urgent_thread_memory_) {
+    const std::shared_ptr<QueueState> queue = select_queue(current_kind);
+    // The kernel's shares would give urgent jobs more than their part, because their I/O threads compete too.
+    if (queue && is_urgent_thread && urgent_credit_seconds_ < 0 && regular_.running_count != 0 && !has_blocked_input_) {
+      urgent_.task_available.wait_for(lock, std::chrono::duration<double>(kMaxDebtSeconds / 4));
     } else if (queue) {
       run_next_task(queue, *thread, lock);
     } else if (is_stopping_) {
       break;
     } else {
-      (is_small_job_thread ? small_ : regular_).task_available.wait(lock);
+      (is_urgent_thread ? urgent_ : regular_).task_available.wait(lock);
     }
   }
   thread_states_.remove_thread(thread);
 }
 
 void TaskPool::run_replacement_tasks() {
+  current_kind = ThreadKind::kReplacement;
   std::unique_lock lock(mutex_);
   const auto thread = thread_states_.add_thread(/*is_replacement=*/true);
   while (count_missing_threads() >= 0) {
     if (const std::shared_ptr<QueueState> queue = select_queue(ThreadKind::kReplacement)) {
-      is_on_small_job_thread = needs_small_job_thread(*queue);
       run_next_task(queue, *thread, lock);
     } else if (is_stopping_ ||
                replacement_task_available_.wait_for(lock, kReplacementIdleTimeout) == std::cv_status::timeout) {
@@ -249,14 +276,23 @@ void TaskPool::run_next_task(const std::shared_ptr<QueueState>& queue, ThreadSta
   auto task = queue->tasks.extract(queue->tasks.begin());
   if (queue->tasks.empty()) std::erase(ready_queues_, queue);
   Group& group = get_group(*queue);
-  const void* initial_memory = small_job_memory_.get();
+  const void* initial_memory = urgent_thread_memory_.get();
   ++queue->running_count;
   thread.set_running(true);
   if (!thread.is_replacement) change_running_count(group, 1);
-  group.virtual_seconds = std::max(group.virtual_seconds, queue->virtual_seconds);
+  current_group = &group;
+  const std::shared_ptr<Share> share = queue->share;
+  const JobPriority priority = queue->job_class.priority;
+  group.priority_level = get_priority_level(priority);
+  if (!queue->is_cancelled) group.virtual_seconds = std::max(group.virtual_seconds, share->virtual_seconds);
+  share->max_queue_seconds = std::max(share->max_queue_seconds, queue->virtual_seconds);
+  const auto charge_time = [&](double seconds) {
+    queue->virtual_seconds += seconds;
+    share->virtual_seconds += seconds * get_virtual_rate(priority);
+  };
   // Charged in advance, so that one job does not take every thread before its first task ends.
   const double estimated_seconds = queue->last_task_seconds;
-  queue->virtual_seconds += estimated_seconds;
+  charge_time(estimated_seconds);
 
   lock.unlock();
   const Stopwatch stopwatch;
@@ -274,11 +310,14 @@ void TaskPool::run_next_task(const std::shared_ptr<QueueState>& queue, ThreadSta
   --queue->running_count;
   thread.set_running(false);
   if (!thread.is_replacement) change_running_count(group, -1);
-  if (ready_queues_.empty() || &group == &small_) core_available_.notify_one();
+  if (ready_queues_.empty() || &group == &urgent_) core_available_.notify_one();
+  // Other threads may have skipped an urgent task, for which this one may not return.
+  if (&group == &urgent_ && !ready_queues_.empty()) urgent_.task_available.notify_one();
   // The queue's next task may now be for other threads.
-  if (&group != &get_group(*queue) || initial_memory != small_job_memory_.get()) notify_all_threads();
+  if (&group != &get_group(*queue) || initial_memory != urgent_thread_memory_.get()) notify_all_threads();
   queue->last_task_seconds = stopwatch.get_seconds() - suspended_seconds;
-  queue->virtual_seconds += queue->last_task_seconds - estimated_seconds;
+  charge_time(queue->last_task_seconds - estimated_seconds);
+  task_end_times_.at(get_priority_level(priority)) = std::chrono::steady_clock::now();
   task_seconds_ += queue->last_task_seconds;
 }
 
@@ -286,15 +325,20 @@ void TaskPool::wait_for_core() {
   const Stopwatch stopwatch;
   std::unique_lock lock(mutex_);
   change_running_count(regular_, -1);
-  while (!has_blocked_input_ && small_job_credit_seconds_ > 0 &&
-         small_.running_count + regular_.running_count >= thread_count_) {
+  while (!has_blocked_input_ && urgent_credit_seconds_ > 0 &&
+         urgent_.running_count + regular_.running_count >= thread_count_) {
     // The credit falls by at most thread_count_ seconds a second.
     core_available_.wait_for(
-        lock, std::chrono::duration<double>(small_job_credit_seconds_ / static_cast<double>(thread_count_)));
-    update_small_job_credit();
+        lock, std::chrono::duration<double>(urgent_credit_seconds_ / static_cast<double>(thread_count_)));
+    update_urgent_credit();
   }
   change_running_count(regular_, 1);
   suspended_seconds += stopwatch.get_seconds();
+}
+
+TaskQueue::TaskQueue(TaskPool& pool, std::shared_ptr<ActivityRecorder> recorder)
+    : pool_(pool), state_(std::make_shared<TaskPool::QueueState>(std::move(recorder))) {
+  set_class({});
 }
 
 void TaskQueue::submit_task(uint64_t priority, std::function<void()> task, TaskLabel label) {
@@ -302,36 +346,47 @@ void TaskQueue::submit_task(uint64_t priority, std::function<void()> task, TaskL
   std::unique_lock lock(pool_.mutex_);
   if (state_->tasks.empty()) {
     pool_.ready_queues_.push_back(state_);
-    // A job that waited for its peers keeps a little of the time that it did not use, so short steps run first.
-    constexpr double kMaxCreditSeconds = 0.05;
-    state_->virtual_seconds =
-        std::max(state_->virtual_seconds, pool_.get_group(*state_).virtual_seconds - kMaxCreditSeconds);
+    TaskPool::Share& share = *state_->share;
+    share.virtual_seconds =
+        std::max(share.virtual_seconds, pool_.get_group(*state_).virtual_seconds - kMaxShareCreditSeconds);
+    state_->virtual_seconds = std::max(
+        state_->virtual_seconds,
+        share.max_queue_seconds - kMaxLeadSeconds * static_cast<double>(pool_.thread_count_) - kMaxShareCreditSeconds);
   }
   state_->tasks.emplace(priority, TaskPool::Task{std::move(task), label});
-  TaskPool::Group& group = pool_.needs_small_job_thread(*state_) ? pool_.small_ : pool_.regular_;
+  const bool may_use_urgent_thread = pool_.may_use_urgent_thread(*state_);
   const bool has_replacements = pool_.replacement_count_ != 0;
   lock.unlock();
-  group.task_available.notify_one();
+  if (may_use_urgent_thread) pool_.urgent_.task_available.notify_one();
+  pool_.regular_.task_available.notify_one();
   if (has_replacements) pool_.replacement_task_available_.notify_one();
 }
 
-void TaskQueue::set_size(double cell_count, bool is_small) {
+void TaskQueue::set_class(JobClass job_class) {
   const std::lock_guard lock(pool_.mutex_);
-  state_->cell_count = cell_count;
-  if (state_->is_small.exchange(is_small) == is_small) return;
-  state_->virtual_seconds = pool_.get_group(*state_).virtual_seconds;
-  if (!state_->tasks.empty()) pool_.notify_all_threads();
+  pool_.assign_class(*state_, std::move(job_class));
+}
+
+bool TaskQueue::is_outranked(std::chrono::milliseconds duration) const {
+  const auto start_time = std::chrono::steady_clock::now() - duration;
+  const std::lock_guard lock(pool_.mutex_);
+  return state_->running_count == 0 &&
+         std::ranges::any_of(
+             std::span(pool_.task_end_times_).subspan(get_priority_level(state_->job_class.priority) + 1),
+             [start_time](auto time) { return time > start_time && time != decltype(time)(); });
 }
 
 bool TaskQueue::should_release_thread(double task_seconds) const {
   const std::lock_guard lock(pool_.mutex_);
-  // The job has become small, or is no longer small, since the task started.
-  if (pool_.needs_small_job_thread(*state_) != is_on_small_job_thread) return true;
-  pool_.update_small_job_credit();
+  // The job has become urgent, or is no longer urgent, since the task started.
+  if (TaskPool::current_group != &pool_.get_group(*state_)) return true;
+  pool_.update_urgent_credit();
   return std::ranges::any_of(pool_.ready_queues_, [&](const auto& queue) {
-    if (queue == state_ || pool_.needs_small_job_thread(*queue) != is_on_small_job_thread) return false;
-    return task_seconds >= kTimeSliceSeconds ||
-           (queue->is_small && !state_->is_small && pool_.small_job_credit_seconds_ > 0);
+    if (queue == state_ || (queue->is_urgent != state_->is_urgent && !pool_.can_serve(TaskPool::current_kind, *queue)))
+      return false;
+    if (task_seconds >= kTimeSliceSeconds || queue->is_cancelled) return true;
+    if (queue->is_urgent != state_->is_urgent) return queue->is_urgent && pool_.urgent_credit_seconds_ > 0;
+    return get_priority_level(queue->job_class.priority) > get_priority_level(state_->job_class.priority);
   });
 }
 

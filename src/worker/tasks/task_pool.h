@@ -7,8 +7,11 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <string>
+#include <tuple>
 #include <vector>
 
+#include "common/job_priority.h"
 #include "common/preemption.h"
 #include "common/task_runner.h"
 #include "worker/tasks/activity_recorder.h"
@@ -18,9 +21,20 @@ namespace exactsplit {
 
 class TaskQueue;
 
-// The worker's compute threads. A free thread serves the queue that has used the least time.
+// What orders one job's tasks among those of other jobs. All members of the job know the same values, except is_urgent.
+struct JobClass {
+  JobPriority priority = JobPriority::kNormal;
+  std::string submitter;
+  double cell_count = 0;
+  int64_t submission_time_ms = 0;
+  bool is_urgent = false;
+};
+
+// The worker's compute threads. The queues of one submitter and priority form a share. A free thread serves the share
+// that has used the least time, where each priority level divides the time by 16. Within a share, the smallest and
+// oldest job goes first, with a bounded lead.
 //
-// Queues that are marked as small go first, but get at most half of the time while another has tasks. If they have
+// Urgent queues precede the others, but get at most half of the time, or 15/16 beside a lower priority. If they have
 // threads of their own, the other threads' tasks are suspended in yield_to_small_jobs, instead of being waited for.
 // Otherwise, and for all other queues, a long task must call TaskQueue::should_release_thread.
 //
@@ -32,9 +46,9 @@ class TaskPool final : private Preemptor {
   explicit TaskPool(size_t thread_count);
   ~TaskPool();
 
-  // Ends the threads for small jobs after their running tasks. Unless `scratch_memory` is null, starts `thread_count`
+  // Ends the threads for urgent jobs after their running tasks. Unless `scratch_memory` is null, starts `thread_count`
   // new ones, which hold it.
-  void replace_small_job_threads(std::shared_ptr<void> scratch_memory, size_t thread_count);
+  void replace_urgent_threads(std::shared_ptr<void> scratch_memory, size_t thread_count);
 
   // Call it periodically. Threads count as blocked only while `has_blocked_input` is true.
   void detect_blocked_threads(bool has_blocked_input);
@@ -51,34 +65,42 @@ class TaskPool final : private Preemptor {
  private:
   friend class TaskQueue;
 
-  enum class ThreadKind : uint8_t { kRegular, kSmallJob, kReplacement };
+  enum class ThreadKind : uint8_t { kRegular, kUrgent, kReplacement };
 
   struct Task {
     std::function<void()> function;
     TaskLabel label;
   };
 
+  struct Share {
+    double virtual_seconds = 0;
+    double max_queue_seconds = 0;  // The greatest virtual time at which one of its queues has started a task.
+  };
+  using ShareKey = std::tuple<bool, JobPriority, std::string>;  // With JobClass::is_urgent.
+
   struct QueueState {
     std::shared_ptr<ActivityRecorder> recorder;
     std::multimap<uint64_t, Task> tasks;
-    std::atomic<bool> is_small = false;
+    std::atomic<bool> is_urgent = false;
     std::atomic<bool> is_input_blocked = false;
     std::atomic<bool> is_cancelled = false;
-    double cell_count = 0;
+    JobClass job_class;
+    std::shared_ptr<Share> share;
     std::chrono::steady_clock::time_point creation_time = std::chrono::steady_clock::now();
     size_t running_count = 0;
-    double virtual_seconds = 0;
+    double virtual_seconds = 0;  // Within its share.
     double last_task_seconds = 0;
   };
 
-  // The small queues, or the others.
+  // The urgent queues, or the others.
   struct Group {
     std::condition_variable task_available;  // For the group's own threads.
     size_t running_count = 0;                // Without suspended tasks.
-    double virtual_seconds = 0;
+    double virtual_seconds = 0;              // The greatest at which one of its shares has started a task.
+    int priority_level = 0;                  // Of the last started task.
   };
 
-  // `scratch_memory` is null unless the thread is for small jobs.
+  // `scratch_memory` is null unless the thread is for urgent jobs.
   void run_tasks(const std::shared_ptr<void>& scratch_memory);
   void run_replacement_tasks();
   void run_next_task(const std::shared_ptr<QueueState>& queue, ThreadStates::State& thread,
@@ -88,26 +110,35 @@ class TaskPool final : private Preemptor {
   // The remaining methods require mutex_.
   // Returns null if the thread has nothing to do.
   std::shared_ptr<QueueState> select_queue(ThreadKind kind);
+  [[nodiscard]] bool can_serve(ThreadKind kind, const QueueState& queue) const;
+  // Returns whether `queue` is far enough ahead of a ready one of its share to lose its precedence.
+  [[nodiscard]] bool has_exhausted_lead(const QueueState& queue) const;
+  void assign_class(QueueState& queue, JobClass job_class);
   // Is negative if there are more unblocked replacement threads than needed.
   [[nodiscard]] int64_t count_missing_threads() const;
   void join_ended_threads();
-  [[nodiscard]] bool needs_small_job_thread(const QueueState& queue) const {
-    return queue.is_small && small_job_memory_;
+  [[nodiscard]] bool may_use_urgent_thread(const QueueState& queue) const {
+    return queue.is_urgent && urgent_thread_memory_;
   }
-  Group& get_group(const QueueState& queue) { return queue.is_small ? small_ : regular_; }
-  void update_small_job_credit();
+  Group& get_group(const QueueState& queue) { return queue.is_urgent ? urgent_ : regular_; }
+  void update_urgent_credit();
   void change_running_count(Group& group, int change);
   void notify_all_threads();
+
+  static inline thread_local ThreadKind current_kind = ThreadKind::kRegular;
+  static inline thread_local const Group* current_group = nullptr;  // That of the running task when it started.
 
   const size_t thread_count_;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<QueueState>> ready_queues_;  // The queues that have a task.
+  std::map<ShareKey, std::weak_ptr<Share>> shares_;
+  std::array<std::chrono::steady_clock::time_point, kPriorityNames.size()> task_end_times_;  // By priority level.
   Group regular_;
-  Group small_;
-  double small_job_credit_seconds_ = 0;  // The bounded difference of the groups' task times.
+  Group urgent_;
+  double urgent_credit_seconds_ = 0;  // The bounded difference of the groups' task times.
   Stopwatch credit_stopwatch_;
   std::condition_variable core_available_;
-  std::shared_ptr<void> small_job_memory_;  // Null unless small jobs have threads of their own.
+  std::shared_ptr<void> urgent_thread_memory_;  // Null unless urgent jobs have threads of their own.
   ThreadStates thread_states_;
   // Blocked tasks distort the groups' times, so no task waits for the other group meanwhile.
   bool has_blocked_input_ = false;
@@ -121,16 +152,18 @@ class TaskPool final : private Preemptor {
 // One job's tasks. Thread-safe.
 class TaskQueue : public TaskRunner {
  public:
-  TaskQueue(TaskPool& pool, std::shared_ptr<ActivityRecorder> recorder)
-      : pool_(pool), state_(std::make_shared<TaskPool::QueueState>(std::move(recorder))) {}
+  TaskQueue(TaskPool& pool, std::shared_ptr<ActivityRecorder> recorder);
 
   [[nodiscard]] ActivityRecorder& get_recorder() const { return *state_->recorder; }
 
   // Tasks start in the order of `priority`, lowest first, then of submission. `task` must not throw.
   void submit_task(uint64_t priority, std::function<void()> task, TaskLabel label = {});
 
-  void set_size(double cell_count, bool is_small);
-  [[nodiscard]] bool is_small() const { return state_->is_small; }
+  void set_class(JobClass job_class);
+  [[nodiscard]] bool is_urgent() const { return state_->is_urgent; }
+
+  // Returns whether none of the job's tasks runs, and one of a higher priority has ended within `duration`.
+  [[nodiscard]] bool is_outranked(std::chrono::milliseconds duration) const;
 
   // Returns whether the calling task, which has run for `task_seconds`, should end and submit its remaining work as a
   // new task, because another job waits for its thread.

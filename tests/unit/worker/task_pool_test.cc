@@ -19,6 +19,8 @@ TEST(TaskPoolTest, RunsASmallJobBeforeTheBacklogOfALargeOne) {
     TaskPool pool(1);
     TaskQueue large_job(pool, std::make_shared<ActivityRecorder>(1));
     TaskQueue small_job(pool, std::make_shared<ActivityRecorder>(1));
+    large_job.set_class({.cell_count = 2});
+    small_job.set_class({.cell_count = 1});
     large_job.submit_task(0, [&] {
       started.count_down();
       submitted.wait();
@@ -104,8 +106,8 @@ TEST(TaskPoolTest, SuspendsARunningTaskForASmallJobButOnlyForABoundedTime) {
   TaskPool pool(1);
   TaskQueue large_job(pool, std::make_shared<ActivityRecorder>(1));
   TaskQueue small_job(pool, std::make_shared<ActivityRecorder>(1));
-  pool.replace_small_job_threads(std::make_shared<int>(), 1);
-  small_job.set_size(1, true);
+  pool.replace_urgent_threads(std::make_shared<int>(), 1);
+  small_job.set_class({.is_urgent = true});
   large_job.submit_task(0, [&] {
     for (; !is_finished; ++iteration_count) yield_to_small_jobs();
   });
@@ -128,8 +130,8 @@ TEST(TaskPoolTest, RecordsConcurrentTasksOfTwoQueuesOfOneJob) {
     TaskPool pool(1);
     TaskQueue earlier_queue(pool, recorder);
     TaskQueue later_queue(pool, recorder);
-    pool.replace_small_job_threads(std::make_shared<int>(), 1);
-    earlier_queue.set_size(1, true);
+    pool.replace_urgent_threads(std::make_shared<int>(), 1);
+    earlier_queue.set_class({.is_urgent = true});
     earlier_queue.submit_task(0, [&] { started.arrive_and_wait(); }, {Activity::kCount, 0});
     later_queue.submit_task(0, [&] { started.arrive_and_wait(); }, {Activity::kCount, 1});
     started.wait();
@@ -148,7 +150,7 @@ TEST(TaskPoolTest, GivesALargeJobHalfOfTheThreadBesideManySmallJobs) {
     std::list<TaskQueue> jobs;
     for (int job_index = 0; job_index < 10; ++job_index) {
       TaskQueue& job = jobs.emplace_back(pool, std::make_shared<ActivityRecorder>(1));
-      job.set_size(1, job_index != 0);
+      job.set_class({.is_urgent = job_index != 0});
       for (int index = 0; index < (job_index == 0 ? 100 : 20); ++index) {
         job.submit_task(0, [&, job_index] {
           submitted.wait();
@@ -161,6 +163,47 @@ TEST(TaskPoolTest, GivesALargeJobHalfOfTheThreadBesideManySmallJobs) {
   }
   // Equal shares for all jobs would give it 20 of the first 200 tasks.
   EXPECT_GE(std::ranges::count(order.substr(0, 200), 'L'), 60);
+}
+
+// Returns the job index, as a digit, of each task in the order in which one thread runs them.
+std::string run_backlogs(const std::vector<JobClass>& job_classes, int task_count) {
+  std::string order;
+  std::latch submitted(1);
+  {
+    TaskPool pool(1);
+    std::list<TaskQueue> jobs;
+    for (const JobClass& job_class : job_classes) {
+      const char name = static_cast<char>('0' + jobs.size());
+      TaskQueue& job = jobs.emplace_back(pool, std::make_shared<ActivityRecorder>(1));
+      job.set_class(job_class);
+      for (int index = 0; index < task_count; ++index) {
+        job.submit_task(0, [&, name] {
+          submitted.wait();
+          order += name;
+          std::this_thread::sleep_for(std::chrono::milliseconds(2));
+        });
+      }
+    }
+    submitted.count_down();
+  }
+  return order;
+}
+
+TEST(TaskPoolTest, GivesMostOfTheThreadToTheHigherPriorityWithoutStarvingTheLower) {
+  for (const auto& [lower, higher] : {std::pair<JobClass, JobClass>({.priority = JobPriority::kLow}, {}),
+                                      {{}, {.priority = JobPriority::kHigh, .is_urgent = true}}}) {
+    const std::string order = run_backlogs({lower, higher}, 300);
+    const auto lower_count = std::ranges::count(order.substr(0, 300), '0');
+    EXPECT_GE(lower_count, 1) << order;
+    EXPECT_LE(lower_count, 75) << order;
+  }
+}
+
+TEST(TaskPoolTest, SharesTheThreadBetweenSubmittersWhateverTheirJobCounts) {
+  std::vector<JobClass> job_classes(9, {.submitter = "ada"});
+  job_classes.push_back({.submitter = "ben"});
+  // Equal shares for all jobs would give it 10 of the first 100 tasks.
+  EXPECT_GE(std::ranges::count(run_backlogs(job_classes, 50).substr(0, 100), '9'), 25);
 }
 
 TEST(TaskPoolTest, FinishesTheSmallestAndOldestSmallJobFirstWithoutStarvingTheOthers) {
@@ -177,7 +220,7 @@ TEST(TaskPoolTest, FinishesTheSmallestAndOldestSmallJobFirstWithoutStarvingTheOt
     started.wait();
     for (const auto& [name, cell_count] : {std::pair('b', 2), {'c', 2}, {'a', 1}, {'z', 3}}) {
       TaskQueue& job = jobs.emplace_back(pool, std::make_shared<ActivityRecorder>(1));
-      job.set_size(cell_count, /*is_small=*/true);
+      job.set_class({.cell_count = static_cast<double>(cell_count), .is_urgent = true});
       for (int index = 0; index < 2; ++index) {
         job.submit_task(0, [&order, name] {
           order += name;
