@@ -9,6 +9,7 @@
 
 #include "encoding/scratch_buffer.h"
 #include "encoding/segment_encoding.h"
+#include "model/class_layout.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "counting/row_segments.cc"
@@ -154,8 +155,33 @@ size_t find_tables(const SegmentInput& input, size_t row_count, uint64_t* mask, 
   return position;
 }
 
-// Returns a run of `tables` without positions and offsets, whose type is set. The compiler vectorizes the loop.
-TableRun describe_run(std::span<const uint16_t> tables) {
+// Returns the index of the first of `classes` that is below `class_count` and lacks `treatment`, or their number.
+size_t find_other_treatment(std::span<const uint8_t> classes, uint8_t class_count, uint8_t treatment) {
+  const hn::ScalableTag<uint8_t> tag;
+  const auto first_class = hn::Set(tag, static_cast<uint8_t>(count_classes(treatment)));
+  size_t index = 0;
+  for (; index + hn::Lanes(tag) <= classes.size(); index += hn::Lanes(tag)) {
+    const auto vector = hn::LoadU(tag, &classes[index]);
+    const auto is_other = hn::Ge(hn::Sub(vector, first_class), hn::Set(tag, kLabelCount));
+    if (!hn::AllFalse(tag, hn::And(is_other, hn::Lt(vector, hn::Set(tag, class_count))))) break;
+  }
+  while (index < classes.size() && (classes[index] >= class_count || get_class_treatment(classes[index]) == treatment))
+    ++index;
+  return index;
+}
+
+size_t count_mask_bits(const uint64_t* mask, Range rows) {
+  size_t count = 0;
+  for (size_t index = rows.begin / kWordBits; index < rows.end / kWordBits; ++index)
+    count += hwy::PopCount(mask[index]);
+  const auto count_lower_bits = [mask](size_t row) -> size_t {
+    return row % kWordBits == 0 ? 0 : hwy::PopCount(mask[row / kWordBits] << (kWordBits - row % kWordBits));
+  };
+  return count + count_lower_bits(rows.end) - count_lower_bits(rows.begin);
+}
+
+// Sets the members of `run` that follow from its `tables`, and the type of its offsets. The compiler vectorizes it.
+void describe_run(std::span<const uint16_t> tables, TableRun& run) {
   uint16_t base_index = UINT16_MAX;
   uint16_t min_index = UINT16_MAX;
   uint16_t max_index = 0;
@@ -164,10 +190,10 @@ TableRun describe_run(std::span<const uint16_t> tables) {
     min_index = std::min(min_index, index);
     max_index = std::max(max_index, index);
   }
-  TableRun run{.base_index = std::min(base_index, max_index), .has_listed_rows = min_index == 0};
+  run.base_index = std::min(base_index, max_index);
+  run.has_listed_rows = min_index == 0;
   run.max_offset = max_index - run.base_index;
   if (run.max_offset > UINT8_MAX) run.offsets.emplace<const uint16_t*>();
-  return run;
 }
 
 template <typename Offset>
@@ -184,13 +210,14 @@ HWY_AFTER_NAMESPACE();
 namespace exactsplit {
 
 HWY_EXPORT(find_tables);
+HWY_EXPORT(find_other_treatment);
+HWY_EXPORT(count_mask_bits);
 HWY_EXPORT(describe_run);
 
 namespace {
 
 constexpr size_t kWordBits = 64;
 constexpr size_t kMinBlockRowCount = size_t{1} << 16;
-constexpr size_t kRunSize = 4096;
 
 size_t count_segments(const SegmentInput& input) { return input.table_indices.size(); }
 
@@ -199,18 +226,47 @@ size_t get_block_row_count(const SegmentInput& input) {
   return std::max(kMinBlockRowCount, hwy::RoundUpTo(count_segments(input), kChunkRowCount));
 }
 
-size_t get_offset_bytes(const TableRun& run) { return run.positions.size() << run.offsets.index(); }
+// The next run's offsets stay aligned.
+size_t get_offset_bytes(const TableRun& run) {
+  return hwy::RoundUpTo(run.positions.size() << run.offsets.index(), sizeof(uint16_t));
+}
 
-// Appends the runs of `tables`, and returns the memory of their offsets.
-std::unique_ptr<uint16_t[]> append_runs(std::span<const uint16_t> tables, std::vector<TableRun>& runs) {
-  size_t size_bytes = 0;
-  for (size_t first = 0; first < tables.size(); first += kRunSize) {
-    const size_t size = std::min(kRunSize, tables.size() - first);
-    runs.push_back(HWY_DYNAMIC_DISPATCH(describe_run)(tables.subspan(first, size)));
-    runs.back().positions = {first, first + size};
-    size_bytes += get_offset_bytes(runs.back());
+// Returns the runs of a block with only their rows and treatments. Two short runs in a row begin a mixed one.
+std::vector<TableRun> split_rows_by_treatment(std::span<const uint8_t> classes, uint32_t class_count) {
+  constexpr size_t kMinRunRowCount = 256;
+  constexpr size_t kMixedRowCount = 4096;
+  std::vector<TableRun> runs;
+  bool was_short = false;
+  for (size_t row = 0; row < classes.size(); row = runs.back().rows.end) {
+    const auto first = std::ranges::find_if(classes.subspan(row), [=](uint8_t index) { return index < class_count; });
+    if (first == classes.end()) break;
+    row = first - classes.begin();
+    const uint8_t treatment = get_class_treatment(*first);
+    const size_t size = HWY_DYNAMIC_DISPATCH(find_other_treatment)(classes.subspan(row), class_count, treatment);
+    const bool is_short = size < kMinRunRowCount && row + size < classes.size();
+    if (!std::exchange(was_short, is_short) || !is_short) {
+      runs.push_back({.rows = {row, row + size}, .treatment = treatment});
+    } else {
+      runs.back().rows.end = std::min(row + kMixedRowCount, classes.size());
+      runs.back().treatment = kMixedTreatments;
+    }
   }
-  auto memory = std::make_unique_for_overwrite<uint16_t[]>(hwy::DivCeil(size_bytes, sizeof(uint16_t)));
+  return runs;
+}
+
+// Completes the `runs` of a block with its `mask` and `tables`, removes the empty ones, and returns the memory of their
+// offsets.
+std::unique_ptr<uint16_t[]> complete_runs(const uint64_t* mask, std::span<const uint16_t> tables,
+                                          std::vector<TableRun>& runs) {
+  size_t size_bytes = 0;
+  for (size_t position = 0; TableRun& run : runs) {
+    run.positions = {position, position + HWY_DYNAMIC_DISPATCH(count_mask_bits)(mask, run.rows)};
+    HWY_DYNAMIC_DISPATCH(describe_run)(tables.subspan(position, run.positions.size()), run);
+    position = run.positions.end;
+    size_bytes += get_offset_bytes(run);
+  }
+  std::erase_if(runs, [](const TableRun& run) { return run.positions.empty(); });
+  auto memory = std::make_unique_for_overwrite<uint16_t[]>(size_bytes / sizeof(uint16_t));
   auto* next = reinterpret_cast<std::byte*>(memory.get());
   for (TableRun& run : runs) {
     const auto store_offsets = [&]<typename Offset>(const Offset*& offsets) {
@@ -223,6 +279,16 @@ std::unique_ptr<uint16_t[]> append_runs(std::span<const uint16_t> tables, std::v
     next += get_offset_bytes(run);
   }
   return memory;
+}
+
+std::vector<Range> order_by_treatment(std::span<const TableRun> runs) {
+  std::vector<Range> ranges;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    if (index == 0 || runs[index].treatment != runs[index - 1].treatment) ranges.push_back({index, index});
+    ++ranges.back().end;
+  }
+  std::ranges::stable_sort(ranges, {}, [runs](Range range) { return runs[range.begin].treatment; });
+  return ranges;
 }
 
 }  // namespace
@@ -261,7 +327,8 @@ size_t RowSegments::estimate_memory_size() const {
 
 size_t RowSegments::get_memory_size() const {
   return offset_bytes_ + selection_.get_memory_size() + std::span(segments_).size_bytes() +
-         std::span(table_runs_).size_bytes() + std::span(listed_rows_).size_bytes();
+         std::span(table_runs_).size_bytes() + std::span(treatment_order_).size_bytes() +
+         std::span(listed_rows_).size_bytes();
 }
 
 void RowSegments::select_block(const SegmentInput& input, size_t block_index) {
@@ -277,14 +344,16 @@ void RowSegments::select_block(const SegmentInput& input, size_t block_index) {
   for (size_t copy = 0; copy < copy_count; ++copy)
     std::ranges::copy(input.table_indices, entries.data() + copy * copy_stride);
   const std::span<uint16_t> tables = table_buffer.get_span(rows.size() + RowSelection::kPaddingCount);
-  Block block{.counts = std::vector<uint32_t>(segment_count)};
-  const size_t count = HWY_DYNAMIC_DISPATCH(find_tables)(input, rows.size(), &mask_[rows.begin / kWordBits],
-                                                         tables.data(), entries.data(), copy_stride, block.listed_rows);
+  Block block{.counts = std::vector<uint32_t>(segment_count),
+              .runs = split_rows_by_treatment(input.row_classes, class_count_)};
+  uint64_t* const mask = &mask_[rows.begin / kWordBits];
+  const size_t count = HWY_DYNAMIC_DISPATCH(find_tables)(input, rows.size(), mask, tables.data(), entries.data(),
+                                                         copy_stride, block.listed_rows);
   for (size_t copy = 0; copy < copy_count; ++copy) {
     for (size_t index = 0; index < segment_count; ++index)
       block.counts[index] += entries[copy * copy_stride + index] >> 16;
   }
-  block_offsets_[block_index] = append_runs(tables.first(count), block.runs);
+  block_offsets_[block_index] = complete_runs(mask, tables.first(count), block.runs);
   blocks_[block_index] = std::move(block);
 }
 
@@ -299,16 +368,19 @@ void RowSegments::lay_out_segments(const SegmentInput& input) {
   }
   listed_rows_.reserve(listed_count);
   uint32_t first_position = 0;
-  for (const Block& block : std::exchange(blocks_, {})) {
+  for (size_t first_row = 0; const Block& block : std::exchange(blocks_, {})) {
     for (const auto [position, segment] : block.listed_rows)
       listed_rows_.push_back({first_position + position, list_indices[segment]++});
     for (TableRun run : block.runs) {
+      run.rows = {first_row + run.rows.begin, first_row + run.rows.end};
       run.positions = {first_position, first_position + run.positions.size()};
       first_position = run.positions.end;
       offset_bytes_ += get_offset_bytes(run);
       table_runs_.push_back(run);
     }
+    first_row += block_row_count_;
   }
+  treatment_order_ = order_by_treatment(table_runs_);
   selection_ = RowSelection(std::move(mask_), row_count_);
 }
 

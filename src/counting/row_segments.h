@@ -31,10 +31,15 @@ struct SegmentInput {
 std::vector<uint16_t> assign_tables(std::span<const uint64_t> expected_row_counts, uint32_t class_count, size_t stride,
                                     size_t max_bytes);
 
-// The table indices of consecutive positions. Each is base_index plus its offset, except that the offset 0 marks a
-// listed row. Offsets take one byte if they fit, because every column reads them from memory again.
+inline constexpr uint8_t kMixedTreatments = UINT8_MAX;
+
+// The table indices of consecutive positions, which have one treatment if the rows are sorted by it. Each is base_index
+// plus its offset, except that the offset 0 marks a listed row. Offsets take one byte if they fit, because every column
+// reads them from memory again.
 struct TableRun {
+  Range rows;
   Range positions;
+  uint8_t treatment = kMixedTreatments;
   uint16_t base_index = 0;
   uint16_t max_offset = 0;
   bool has_listed_rows = false;
@@ -80,6 +85,8 @@ class RowSegments {
   [[nodiscard]] uint32_t get_table_count() const { return table_count_; }
   // Returns the runs of all positions, in order.
   [[nodiscard]] std::span<const TableRun> get_table_runs() const { return table_runs_; }
+  // Returns ranges of indices of get_table_runs, ordered by treatment. The runs of a range have the same one.
+  [[nodiscard]] std::span<const Range> get_treatment_order() const { return treatment_order_; }
   // Writes the table_index of the positions from `first_position`.
   void read_table_indices(size_t first_position, std::span<uint16_t> table_indices) const;
   // Returns the rows of listed segments, by ascending position.
@@ -89,7 +96,7 @@ class RowSegments {
   struct Block {
     std::vector<uint32_t> counts;                            // By segment.
     std::vector<std::pair<uint32_t, uint32_t>> listed_rows;  // The position within the block, and the segment.
-    std::vector<TableRun> runs;                              // With positions within the block.
+    std::vector<TableRun> runs;                              // With rows and positions within the block.
   };
 
   size_t row_count_;
@@ -101,6 +108,7 @@ class RowSegments {
   std::vector<Segment> segments_;
   uint32_t table_count_ = 1;
   std::vector<TableRun> table_runs_;
+  std::vector<Range> treatment_order_;
   std::vector<std::unique_ptr<uint16_t[]>> block_offsets_;  // The memory of the runs.
   size_t offset_bytes_ = 0;
   std::vector<ListedRow> listed_rows_;

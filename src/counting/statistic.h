@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "common/bytes.h"
+#include "counting/packed_rows.h"
 #include "counting/row_segments.h"
 #include "encoding/histogram_view.h"
 #include "encoding/segment_encoding.h"
@@ -28,8 +29,8 @@ class SummedRows;
 // may only be destroyed.
 class TileAccumulator {
  public:
-  // Passes the bins of a column's selected rows to `consume`, in row order.
-  using ColumnReader = std::function<void(size_t column_index, const BinConsumer& consume)>;
+  // Passes the bins of a column's selected rows to `consumer`.
+  using ColumnReader = std::function<void(size_t column_index, const ColumnConsumer& consumer)>;
 
   virtual ~TileAccumulator() = default;
 

@@ -93,14 +93,15 @@ class SumAccumulator final : public TileAccumulator {
     bins_.resize(std::max(bins_.size(), held_bin_count_));
     const size_t shard_bytes = bin_counts_.size() * row_count * sizeof(uint16_t) + rows.get_memory_size();
     held_bytes_ += shard_bytes;
-    const auto read_and_keep = [&](size_t column_index, const BinConsumer& consume) {
+    const auto read_and_keep = [&](size_t column_index, const ColumnConsumer& consumer) {
       uint16_t* const kept_bins = bins_.data() + shards_.back().first_bin_index + column_index * row_count;
       size_t position = 0;
       size_t kept_count = 0;
-      read_column(column_index, [&](std::span<const uint16_t> bins) {
+      const auto keep_bins = [&](std::span<const uint16_t> bins) {
         kept_count += rows.copy_bins(bins, std::exchange(position, position + bins.size()), kept_count, kept_bins);
-        consume(bins);
-      });
+        consumer.consume_bins(bins);
+      };
+      read_column(column_index, {keep_bins});
       if (kept_count != row_count)
         throw_internal("cannot sum column: read {} rows, expected {}", kept_count, row_count);
     };

@@ -3,13 +3,16 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <tuple>
 #include <utility>
 
 #include "common/preemption.h"
 #include "counting/huge_page_buffer.h"
+#include "counting/pending_prefetch.h"
 #include "encoding/histogram_view.h"
 #include "encoding/reductions.h"
 #include "encoding/scratch_buffer.h"
+#include "model/class_layout.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "counting/tile_counter.cc"
@@ -46,6 +49,8 @@ constexpr uint32_t kRowsPerOverflow = 256;
 // in the L1 cache (journal/prepared-counting.md).
 constexpr size_t kMaxWideCounterBytes = size_t{288} << 10;
 constexpr size_t kMaxLiveWideCounterBytes = size_t{33} << 10;
+// Larger tables leave the L2 cache between stripes, so a shard is counted one treatment at a time.
+constexpr size_t kMaxResidentTableBytes = size_t{300} << 10;
 constexpr uint32_t kMaxCopiedStride = 128;
 // With one more shard, row counts still fit in 32 bits.
 constexpr size_t kMaxHeldRowCount = size_t{1} << 31;
@@ -96,14 +101,12 @@ bool TileCounter::can_hold_shard(const RowSegments& segments) const {
 // Wide counters need no overflow check, and leave at least half of max_bytes_ for the listed rows.
 void TileCounter::select_counter_sizes(std::span<const TableRun> runs) {
   const size_t max_wide_bytes = std::min(kMaxWideCounterBytes, max_bytes_ / 2 / std::max<size_t>(1, columns_.size()));
-  // The median run ignores those that cross from one treatment to the next.
-  std::vector<uint16_t> live_counts(runs.size() + 1);
-  std::ranges::transform(runs, live_counts.begin(), &TableRun::max_offset);
-  const auto median = live_counts.begin() + live_counts.size() / 2;
-  std::ranges::nth_element(live_counts, median);
+  const size_t live_count =
+      runs.empty() ? 0
+                   : std::ranges::max(runs, {}, [](const TableRun& run) { return run.positions.size(); }).max_offset;
   const auto has_room = [&](size_t counter_count) {
     const size_t table_bytes = counter_count * sizeof(uint32_t);
-    return table_count_ * table_bytes <= max_wide_bytes && *median * table_bytes <= kMaxLiveWideCounterBytes;
+    return table_count_ * table_bytes <= max_wide_bytes && live_count * table_bytes <= kMaxLiveWideCounterBytes;
   };
   for (Column& column : columns_) {
     column.counter_size = has_room(column.stride) ? sizeof(uint32_t) : 1;
@@ -161,6 +164,21 @@ std::optional<Bytes> TileCounter::add_shard(const RowSegments& segments, bool is
   return is_flushed ? std::optional(take_output()) : std::nullopt;
 }
 
+// Sequential loads are many times faster than the increments' own misses. A processor may drop a burst of prefetches.
+void TileCounter::load_tables(const RowSegments& segments, const Column& column, size_t treatment) const {
+  const std::span<const RowSegments::Segment> all_segments = segments.get_segments();
+  const size_t table_bytes = column.get_table_bytes();
+  for (size_t class_index = count_classes(treatment);
+       class_index < std::min<size_t>(count_classes(treatment + 1), class_count_); ++class_index) {
+    for (size_t index = class_index; index < all_segments.size(); index += class_count_) {
+      const auto [row_count, table_index] = all_segments[index];
+      if (table_index == 0 || row_count < table_bytes / kCacheLineSize) continue;
+      const volatile uint8_t* const counters = column.counters + table_index * table_bytes;
+      for (size_t offset = 0; offset < table_bytes; offset += kCacheLineSize) std::ignore = uint8_t{counters[offset]};
+    }
+  }
+}
+
 void TileCounter::count_column(const RowSegments& segments, size_t column_index, const ColumnReader& read_column) {
   Column& column = columns_[column_index];
   const size_t selected_count = segments.get_selection().get_selected_count();
@@ -178,13 +196,16 @@ void TileCounter::count_column(const RowSegments& segments, size_t column_index,
                        .run = segments.get_table_runs().data()};
   if (column.counter_size > 1) tables.counters = reinterpret_cast<uint32_t*>(column.counters);
   size_t position = 0;
-  read_column(column_index, [&](std::span<const uint16_t> bins) {
+  size_t end_position = selected_count;
+  size_t read_count = 0;
+  ColumnConsumer consumer;
+  consumer.consume_bins = [&](std::span<const uint16_t> bins) {
     yield_to_small_jobs();
     const size_t first_position = std::exchange(position, position + bins.size());
-    if (position > selected_count) return;
+    const bool is_first_chunk = std::exchange(read_count, read_count + bins.size()) < kChunkRowCount;
+    if (position > end_position) return;
     if (has_counted_rows) {
-      if (first_position < kChunkRowCount && tables.skipped_bin == kNoFrequentBin)
-        tables.skipped_bin = find_frequent_bin(bins);
+      if (is_first_chunk && tables.skipped_bin == kNoFrequentBin) tables.skipped_bin = find_frequent_bin(bins);
       increment_counters(bins, tables);
     }
     auto row = listed_rows.begin();
@@ -192,9 +213,28 @@ void TileCounter::count_column(const RowSegments& segments, size_t column_index,
       listed_bins[row->list_index] = bins[row->position - first_position];
     }
     listed_rows = {row, listed_rows.end()};
-  });
-  if (position != selected_count)
-    throw_internal("cannot count column: read {} rows, expected {}", position, selected_count);
+  };
+  const auto count_by_treatment = [&](const PackedRows& rows) {
+    const std::span<const TableRun> runs = segments.get_table_runs();
+    const std::span<const RowSegments::ListedRow> all_listed_rows = segments.get_listed_rows();
+    uint8_t treatment = kMixedTreatments;
+    for (const Range indices : segments.get_treatment_order()) {
+      const TableRun& first_run = runs[indices.begin];
+      const TableRun& last_run = runs[indices.end - 1];
+      if (std::exchange(treatment, first_run.treatment) != treatment) load_tables(segments, column, treatment);
+      tables.run = &first_run;
+      tables.position = position = first_run.positions.begin;
+      end_position = last_run.positions.end;
+      listed_rows = {std::ranges::lower_bound(all_listed_rows, position, {}, &RowSegments::ListedRow::position),
+                     all_listed_rows.end()};
+      rows.read_bins(segments.get_selection(), {first_run.rows.begin, last_run.rows.end}, consumer.consume_bins);
+    }
+  };
+  if (table_count_ * column.get_table_bytes() > kMaxResidentTableBytes)
+    consumer.consume_packed_rows = count_by_treatment;
+  read_column(column_index, consumer);
+  if (read_count != selected_count)
+    throw_internal("cannot count column: read {} rows, expected {}", read_count, selected_count);
   column.overflows.insert(column.overflows.end(), overflows, tables.overflow_end);
   column.skipped_bin = tables.skipped_bin;
   column.increment_count += tables.increment_count;

@@ -46,6 +46,7 @@ class TileCounter final : public TileAccumulator {
   void allocate_counters(bool is_shared);
   // Returns the tables that had no rows before.
   std::vector<uint32_t> add_row_counts(const RowSegments& segments);
+  void load_tables(const RowSegments& segments, const Column& column, size_t treatment) const;
   void count_column(const RowSegments& segments, size_t column_index, const ColumnReader& read_column);
   void append_listed_segment(Column& column, size_t segment_index, CountCode code);
   std::span<uint32_t> widen_table(const Column& column, size_t table_index);

@@ -36,4 +36,24 @@ void BinOutput::pass_block(const PieceBlock& found, size_t position, size_t row_
   }
 }
 
+bool BlockCollector::try_add_block(const PieceBlock& found) {
+  const std::optional<BinColumnView>& column = found.block.get_bins();
+  if (!is_collecting_ || !column) return false;
+  for (const Range range : found.positions.get_ranges()) {
+    if (output_.observe) read_all_bins(*column, range, output_.observe);
+    rows_.append_rows(*column, range, found.block.get_content());
+  }
+  return true;
+}
+
+void BlockCollector::stop_collecting() {
+  if (!std::exchange(is_collecting_, false)) return;
+  const PackedRows rows = std::move(rows_);
+  rows.read_bins(*output_.selection, {0, rows.get_row_count()}, output_.consume);
+}
+
+void BlockCollector::finish_column() const {
+  if (is_collecting_) output_.consume_packed_rows(rows_);
+}
+
 }  // namespace exactsplit

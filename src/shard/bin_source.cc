@@ -250,12 +250,15 @@ void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse 
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   const BlockColumn stored = describe_column(column);
   std::optional<BinOutput> coarse_output;
+  BlockCollector collector(output, /*may_collect=*/stored.column == &column);
   InputRead read{.needs_block = [&](const Piece& piece) { return should_keep_block(piece, stored, reuse); },
                  .consume_block = create_inserter(stored)};
   while (read.indices.end < pieces->pieces.size()) {
     read.indices = {read.indices.end, read.indices.end + 1};
     const Piece& piece = pieces->pieces[read.indices.begin];
     const std::optional<PieceBlock> found = blocks_.find_block(shard, piece, stored);
+    if (found && collector.try_add_block(*found)) continue;
+    collector.stop_collecting();
     if (!found) {
       // The read has the rows that list_reads has announced.
       const auto extends_read = [&](const Piece& next) {
@@ -272,6 +275,7 @@ void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse 
     }
     (coarse_output ? *coarse_output : output).pass_block(*found, piece.first_position, piece.rows.size());
   }
+  collector.finish_column();
 }
 
 BinColumn BinSource::get_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const {
@@ -289,8 +293,9 @@ void BinSource::read_bins(RowRange shard, const ManifestColumn& column, Reuse re
 }
 
 void BinSource::read_selected_bins(RowRange shard, const ManifestColumn& column, const RowSelection& selection,
-                                   Reuse reuse, const BinConsumer& consume, const BinConsumer& observe) const {
-  if (observe || selection.get_selected_count() > 0) read_column(shard, column, reuse, {&selection, consume, observe});
+                                   Reuse reuse, const ColumnConsumer& consumer, const BinConsumer& observe) const {
+  if (observe || selection.get_selected_count() > 0)
+    read_column(shard, column, reuse, {&selection, consumer.consume_bins, observe, consumer.consume_packed_rows});
 }
 
 bool BinSource::has_blocks(RowRange shard, const ManifestColumn& column) const {

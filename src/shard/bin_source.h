@@ -93,10 +93,10 @@ class BinSource {
   // Passes the bins of all rows to `consume`.
   void read_bins(RowRange shard, const ManifestColumn& column, Reuse reuse, const BinConsumer& consume) const;
 
-  // Passes the bins of the selected rows to `consume`, and those of all rows to `observe`, which may be empty. Of a
+  // Passes the bins of the selected rows to `consumer`, and those of all rows to `observe`, which may be empty. Of a
   // column that is neither cached nor observed, only the selected rows are binned.
   void read_selected_bins(RowRange shard, const ManifestColumn& column, const RowSelection& selection, Reuse reuse,
-                          const BinConsumer& consume, const BinConsumer& observe) const;
+                          const ColumnConsumer& consumer, const BinConsumer& observe) const;
 
   // Returns a digest of everything but the rows that determines their classes, strata and bins in `columns`.
   [[nodiscard]] std::string compute_rules_digest(ColumnSpan columns) const;

@@ -186,9 +186,9 @@ class NodeCounter::Builder final : public PartialBuilder {
         owner_.amounts_.get_summed_rows(shard, *segments, nodes_.node_indices, nodes_.is_shared));
     std::optional<Bytes> partial;
     const auto count_columns = [&](std::span<const BinConsumer> observers) {
-      partial = accumulator_->add_shard(*segments, is_last, [&](size_t index, const BinConsumer& consume) {
+      partial = accumulator_->add_shard(*segments, is_last, [&](size_t index, const ColumnConsumer& consumer) {
         if (index + 1 < columns_.size()) source.prefetch_column(shard, *columns_[index + 1]);
-        source.read_selected_bins(shard, *columns_[index], segments->get_selection(), nodes_.reuse, consume,
+        source.read_selected_bins(shard, *columns_[index], segments->get_selection(), nodes_.reuse, consumer,
                                   observers.empty() ? BinConsumer() : observers[index]);
       });
     };

@@ -93,8 +93,8 @@ void measure_counting(benchmark::State& state, const ShardOptions& options) {
     for (size_t column = 0; column < kColumnCount; ++column) {
       TileCounter counter(std::array{shard.bin_counts[column]}, kMaxCounterBytes, CountCode::kRice);
       for (const RowSegments& segments : shard_segments) {
-        counter.add_shard(segments, &segments == &shard_segments.back(), [&](size_t, const BinConsumer& consume) {
-          segments.get_selection().read_bins(shard.columns[column].view, consume);
+        counter.add_shard(segments, &segments == &shard_segments.back(), [&](size_t, const ColumnConsumer& consumer) {
+          pass_packed_column(shard.columns[column].view, kRowCount, segments, consumer);
         });
       }
     }

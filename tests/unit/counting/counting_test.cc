@@ -96,9 +96,11 @@ class PartitionedRows {
       input.row_classes = std::span(classes_).subspan(first_row, row_count);
       input.row_nodes = std::span(row_nodes_).subspan(first_row, row_count);
       const RowSegments segments = build_segments(input);
-      const auto read_column = [&](size_t index, const BinConsumer& consume) {
+      const auto read_column = [&](size_t index, const ColumnConsumer& consumer) {
         const PackedColumn column(std::span(columns_[index]).subspan(first_row, row_count), bin_counts[index]);
-        segments.get_selection().read_bins(column.view, consume);
+        // A reader may choose either form for each shard.
+        pass_packed_column(column.view, row_count, segments,
+                           shard % 2 == 0 ? consumer : ColumnConsumer{consumer.consume_bins});
       };
       const bool is_last = options.announces_last_shard && shard + 1 == options.shard_count;
       if (auto partial = counter.add_shard(segments, is_last, read_column)) partials.push_back(*partial);
@@ -256,7 +258,9 @@ TEST_P(CountingTest, RejectsTooFewBins) {
   const RowSegments segments =
       build_segments({std::vector<uint8_t>(3), {}, std::array{0U}, std::vector<uint16_t>(2), 2});
   TileCounter counter(std::array{2U}, 0, CountCode::kPacked);
-  const auto read_column = [](size_t /*index*/, const BinConsumer& consume) { consume(std::vector<uint16_t>(2)); };
+  const auto read_column = [](size_t /*index*/, const ColumnConsumer& consumer) {
+    consumer.consume_bins(std::vector<uint16_t>(2));
+  };
   EXPECT_THROW(counter.add_shard(segments, /*is_last=*/true, read_column), Error);
 }
 
@@ -268,7 +272,8 @@ TEST_P(CountingTest, DetectsLostIncrementInColumnWithFrequentBin) {
   const auto count_rows = [&](TileCounter& counter, size_t row_count_of_bin_1) {
     std::vector<uint16_t> bins(kRowCount);
     std::fill_n(bins.rbegin(), row_count_of_bin_1, 1);
-    counter.add_shard(segments, /*is_last=*/false, [&](size_t, const BinConsumer& consume) { consume(bins); });
+    counter.add_shard(segments, /*is_last=*/false,
+                      [&](size_t, const ColumnConsumer& consumer) { consumer.consume_bins(bins); });
   };
   for (const size_t remaining_count : {299, 300, 301}) {
     TileCounter counter(std::array{2U}, size_t{1} << 20, CountCode::kPacked);

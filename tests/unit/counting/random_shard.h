@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "counting/bin_column.h"
+#include "counting/packed_rows.h"
 #include "counting/row_segments.h"
 
 namespace exactsplit {
@@ -47,6 +48,16 @@ struct PackedColumn {
   std::vector<std::byte> bytes;
   BinColumnView view;
 };
+
+// Passes the column as two packed parts if `consumer` accepts them.
+inline void pass_packed_column(const BinColumnView& column, size_t row_count, const RowSegments& segments,
+                               const ColumnConsumer& consumer) {
+  if (!consumer.consume_packed_rows) return segments.get_selection().read_bins(column, consumer.consume_bins);
+  PackedRows rows;
+  rows.append_rows(column, {0, row_count / 3}, nullptr);
+  rows.append_rows(column, {row_count / 3, row_count}, nullptr);
+  consumer.consume_packed_rows(rows);
+}
 
 inline std::vector<uint64_t> count_segment_rows(const SegmentInput& input, uint32_t histogram_count) {
   std::vector<uint64_t> row_counts(histogram_count * input.class_count);
