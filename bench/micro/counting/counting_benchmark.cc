@@ -26,6 +26,7 @@ struct ShardOptions {
   uint32_t counted_percent = 100;
   bool is_sorted = true;   // By treatment within each stripe.
   size_t shard_count = 1;  // A task adds this many copies, whose segments together exceed the caches if they are many.
+  bool is_streamed = false;  // The bins arrive in row order, as from the input.
 };
 
 struct ColumnOptions {
@@ -94,7 +95,8 @@ void measure_counting(benchmark::State& state, const ShardOptions& options) {
       TileCounter counter(std::array{shard.bin_counts[column]}, kMaxCounterBytes, CountCode::kRice);
       for (const RowSegments& segments : shard_segments) {
         counter.add_shard(segments, &segments == &shard_segments.back(), [&](size_t, const ColumnConsumer& consumer) {
-          pass_packed_column(shard.columns[column].view, kRowCount, segments, consumer);
+          pass_packed_column(shard.columns[column].view, kRowCount, segments,
+                             options.is_streamed ? ColumnConsumer{consumer.consume_bins} : consumer);
         });
       }
     }
@@ -160,8 +162,10 @@ void measure_column_sums(benchmark::State& state) {
     register_for_targets("count/" + name, [options](benchmark::State& state) { measure_counting(state, options); });
     register_for_targets("segments/" + name, [options](benchmark::State& state) { measure_segments(state, options); });
   }
-  register_for_targets("count/32_leaves_40_shards",
-                       [](benchmark::State& state) { measure_counting(state, {32, 100, true, 40}); });
+  for (const bool is_streamed : {false, true}) {
+    register_for_targets(is_streamed ? "count/32_leaves_40_streamed_shards" : "count/32_leaves_40_shards",
+                         [=](benchmark::State& state) { measure_counting(state, {32, 100, true, 40, is_streamed}); });
+  }
   register_for_targets("pack", measure_packing);
   register_for_targets("fingerprint/row_sums", measure_fingerprint);
   register_for_targets("fingerprint/column_sums", measure_column_sums);
