@@ -1,45 +1,40 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
-#include "binning/numeric_binner.h"
 #include "counting/row_selection.h"
-#include "input/cells/column_values.h"
-#include "shard/row_order.h"
+#include "shard/sort_plan.h"
 
 namespace exactsplit {
 
-// Takes the cells of a RowOrder's rows in file order, and collects the bins of the selected rows by position. Each
-// batch follows the previous one, and has at most kMaxBatchRows rows of one window. Not thread-safe.
+// Takes the bins of a SortPlan's selected rows in file order, and passes them on by position. Not thread-safe.
 class BinSorter {
  public:
-  // The remaining selected rows of a run.
-  struct Cursor {
-    std::span<const uint16_t> offsets;
-    uint16_t* output;
-  };
-
   // Returns the number of elements that the constructor's `scratch` needs.
-  static size_t get_scratch_size(size_t row_count) { return 2 * row_count + RowSelection::kPaddingCount; }
+  static size_t get_scratch_size(const SortPlan& plan) {
+    return plan.runs.empty() ? 0 : plan.runs.back().end + SortPlan::kMoveSize;
+  }
 
-  // `selection` is null for all rows, and otherwise has the order's positions from `first_position`. `order` and
-  // `scratch` must outlive the sorter.
-  BinSorter(const RowOrder& order, const RowSelection* selection, size_t first_position, std::span<uint16_t> scratch);
+  // The arguments must outlive the sorter.
+  BinSorter(const SortPlan& plan, std::span<uint16_t> scratch) : plan_(plan), scratch_(scratch) {}
 
-  void add_bins(size_t first_row, std::span<const uint16_t> bins);
-  // Bins only the selected values, if they are few.
-  void add_numbers(size_t first_row, NumericBatch batch, const NumericBinner& binner);
+  void add_bins(std::span<const uint16_t> bins);
 
-  // Call it after the last batch.
-  [[nodiscard]] std::span<const uint16_t> get_bins() const { return bins_; }
+  // Passes all bins to `consume`, at most `max_batch_size` at a time. Call it once, after the last add_bins.
+  void pass_bins(size_t max_batch_size, const BinConsumer& consume);
 
  private:
-  std::vector<std::vector<Cursor>> cursors_;  // By window.
-  std::span<uint16_t> bins_;
-  bool is_sparse_;
+  // `bins` has whole batches.
+  void sort_bins(std::span<const uint16_t> bins);
+
+  const SortPlan& plan_;
+  std::span<uint16_t> scratch_;
+  size_t batch_count_ = 0;
+  std::array<uint16_t, SortPlan::kBatchSize> pending_bins_{};
+  size_t pending_count_ = 0;
 };
 
 }  // namespace exactsplit

@@ -190,18 +190,25 @@ void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& colum
   const std::vector<RowOrderPointer> orders = orders_.list_orders(shard);
   std::deque<std::optional<BlockWriter>> writers;
   std::vector<InputBinner::Target> targets;
-  bool is_sparse = output.selection != nullptr && output.selection->get_selected_count() < count_rows(shard.shard) / 2;
+  const size_t row_count = count_rows(shard.shard);
+  const size_t selected_count = output.selection != nullptr ? output.selection->get_selected_count() : row_count;
+  const RowSelection* const selection = selected_count < row_count ? output.selection : nullptr;
+  bool is_sparse = selected_count < row_count / 2;
   for (size_t index = read.indices.begin; index < read.indices.end; ++index) {
     const Piece& piece = shard.pieces[index];
-    InputBinner::Target& target = targets.emplace_back(piece.rows.size(), piece.first_position, orders[index].get());
+    InputBinner::Target& target = targets.emplace_back(piece.rows.size());
     std::optional<BlockWriter>& block = writers.emplace_back();
     if (read.needs_block(piece)) block.emplace(cache_, piece.rows.size(), column.get_bin_count());
     BlockWriter* const writer = block && has_counted_rows(context_, shard.shard, piece) ? &*block : nullptr;
     if (writer == nullptr && !output.observe) {
-      target.selection = output.selection;
+      if (!output.consume) continue;
+      target.plan = orders_.get_sort_plan(shard, index, selection);
+      if (selection != nullptr) target.selection = target.plan ? &*target.plan->row_selection : selection;
+      target.first_row = target.plan ? 0 : piece.first_position;
       target.consume = output.consume;
       continue;
     }
+    target.plan = orders_.get_sort_plan(shard, index, nullptr);
     is_sparse = false;
     target.consume = [&output, writer, position = piece.first_position](std::span<const uint16_t> bins) mutable {
       if (writer != nullptr) writer->append_bins(bins);

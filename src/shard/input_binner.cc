@@ -63,47 +63,49 @@ void check_interval_spellings(const ManifestColumn& column, TypeKind type, const
 }  // namespace
 
 InputBinner::InputBinner(JobCache& cache, std::vector<Target> targets) : targets_(std::move(targets)) {
-  size_t max_row_count = 0;
+  size_t scratch_size = 0;
   for (const Target& target : targets_) {
-    if (target.order != nullptr) max_row_count = std::max(max_row_count, target.row_count);
+    if (target.plan) scratch_size = std::max(scratch_size, BinSorter::get_scratch_size(*target.plan));
   }
-  if (max_row_count > 0)
-    scratch_ = cache.allocate_buffer(BinSorter::get_scratch_size(max_row_count) * sizeof(uint16_t));
+  if (scratch_size > 0) scratch_ = cache.allocate_buffer(scratch_size * sizeof(uint16_t));
 }
 
 template <typename Function>
 void InputBinner::add_rows(size_t row_count, Function add_part) {
   for (size_t offset = 0; offset < row_count;) {
     const Target& target = targets_.at(target_index_);
-    if (row_ == 0 && target.order != nullptr && target.consume)
-      sorter_.emplace(*target.order, target.selection, target.first_position, scratch_.get_span<uint16_t>());
-    const size_t count = std::min({row_count - offset, target.row_count - row_, kMaxBatchRows,
-                                   RowOrder::kWindowRowCount - row_ % RowOrder::kWindowRowCount});
+    if (row_ == 0 && target.plan) sorter_.emplace(*target.plan, scratch_.get_span<uint16_t>());
+    const size_t count = std::min({row_count - offset, target.row_count - row_, kMaxBatchRows});
     if (target.consume) add_part(offset, count);
     offset += count;
     row_ += count;
     if (row_ < target.row_count) continue;
-    const std::span<const uint16_t> bins = sorter_ ? sorter_->get_bins() : std::span<const uint16_t>();
-    for (size_t index = 0; index < bins.size(); index += kMaxBatchRows)
-      target.consume(bins.subspan(index, std::min(kMaxBatchRows, bins.size() - index)));
+    if (sorter_) sorter_->pass_bins(kMaxBatchRows, target.consume);
     sorter_.reset();
     row_ = 0;
     ++target_index_;
   }
 }
 
+template <typename Value>
+std::span<const Value> InputBinner::select_values(std::span<const Value> values, Value* buffer) const {
+  const Target& target = targets_[target_index_];
+  return target.selection != nullptr ? target.selection->select_values(target.first_row + row_, values, buffer)
+                                     : values;
+}
+
+void InputBinner::pass_selected_bins(std::span<const uint16_t> bins) {
+  sorter_ ? sorter_->add_bins(bins) : targets_[target_index_].consume(bins);
+}
+
 void InputBinner::add_numbers(NumericBatch batch, const NumericBinner& binner) {
   const auto add_values = [&]<typename Value>(std::span<const Value> values) {
     add_rows(values.size(), [&](size_t offset, size_t count) {
-      std::span<const Value> part = values.subspan(offset, count);
-      if (sorter_) return sorter_->add_numbers(row_, part, binner);
-      const Target& target = targets_[target_index_];
       alignas(64) std::array<Value, kMaxBatchRows + RowSelection::kPaddingCount> selected_values;
       alignas(64) std::array<uint16_t, kMaxBatchRows> bins;
-      if (target.selection != nullptr)
-        part = target.selection->select_values(target.first_position + row_, part, selected_values.data());
+      const std::span<const Value> part = select_values(values.subspan(offset, count), selected_values.data());
       binner.bin_values(part, bins);
-      target.consume({bins.data(), part.size()});
+      pass_selected_bins({bins.data(), part.size()});
     });
   };
   std::visit(add_values, batch);
@@ -112,12 +114,7 @@ void InputBinner::add_numbers(NumericBatch batch, const NumericBinner& binner) {
 void InputBinner::add_bins(std::span<const uint16_t> bins) {
   add_rows(bins.size(), [&](size_t offset, size_t count) {
     alignas(64) std::array<uint16_t, kMaxBatchRows + RowSelection::kPaddingCount> selected_bins;
-    const std::span<const uint16_t> part = bins.subspan(offset, count);
-    if (sorter_) return sorter_->add_bins(row_, part);
-    const Target& target = targets_[target_index_];
-    target.consume(target.selection != nullptr
-                       ? target.selection->select_values(target.first_position + row_, part, selected_bins.data())
-                       : part);
+    pass_selected_bins(select_values(bins.subspan(offset, count), selected_bins.data()));
   });
 }
 

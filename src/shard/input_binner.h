@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -23,9 +24,9 @@ class InputBinner {
  public:
   struct Target {
     size_t row_count = 0;
-    size_t first_position = 0;                // In `selection`.
-    const RowOrder* order = nullptr;          // Null for file order.
-    const RowSelection* selection = nullptr;  // Null for all rows.
+    const RowSelection* selection = nullptr;  // In file order. Null for all rows.
+    size_t first_row = 0;                     // In `selection`.
+    std::shared_ptr<const SortPlan> plan;     // Of the selected rows. Null for file order.
     BinConsumer consume;                      // Empty if the bins are not needed.
   };
 
@@ -47,6 +48,10 @@ class InputBinner {
   template <typename Function>
   void add_rows(size_t row_count, Function add_part);
   void add_bins(std::span<const uint16_t> bins);
+  // Returns the selected ones of the current target's next `values`. The result lies in `values` or in `buffer`.
+  template <typename Value>
+  std::span<const Value> select_values(std::span<const Value> values, Value* buffer) const;
+  void pass_selected_bins(std::span<const uint16_t> bins);
 
   std::vector<Target> targets_;
   Buffer scratch_;

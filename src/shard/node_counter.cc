@@ -250,6 +250,7 @@ NodeCounter::NodeCounter(const BinSource& source, const Statistic& statistic, co
 
 NodeCounter::~NodeCounter() {
   source_.get_context().cache->erase_entries_with_prefix(source_.get_state_prefix(kSegmentsType));
+  source_.get_orders().erase_sort_plans();
 }
 
 CacheKey NodeCounter::get_segments_key(RowRange shard, const NodeBatch& nodes) const {

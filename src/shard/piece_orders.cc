@@ -19,6 +19,8 @@ namespace {
 // In smaller stripes, few rows of one treatment would share a cache line of counters.
 constexpr uint64_t kMinSortedStripeRows = uint64_t{1} << 16;
 
+constexpr std::string_view kSortPlanPrefix = "sort_plan/";
+
 SizedObject<const RowOrder> create_order(std::span<const uint8_t> keys) {
   const auto order = std::make_shared<const RowOrder>(keys);
   return {order, order->get_memory_size()};
@@ -81,8 +83,8 @@ RowOrderPointer PieceOrders::find_order(const Piece& piece, RowRange rows) const
 void PieceOrders::store_order(const Piece& piece, const RowOrder& order) const {
   const BlockKey key = get_block_key(piece, piece.rows);
   if (context_.blocks->contains_block(key)) return;
-  Buffer keys = context_.cache->allocate_buffer(order.get_row_count());
-  order.copy_keys(keys.get_span<uint8_t>());
+  Buffer keys = context_.cache->allocate_buffer(order.get_keys().size());
+  std::ranges::copy(order.get_keys(), keys.get_span<uint8_t>().begin());
   context_.blocks->insert_block(key, std::move(keys), BlockMemory::kBypass);
 }
 
@@ -91,8 +93,7 @@ std::vector<uint8_t> PieceOrders::read_keys(const Piece& piece) const {
   for (const RowRange rows : std::span(piece.block_rows).subspan(1)) {
     const RowOrderPointer order = find_order(piece, rows);
     if (!order) continue;
-    std::vector<uint8_t> keys(rows.size());
-    order->copy_keys(keys);
+    const std::span<const uint8_t> keys = order->get_keys();
     return {keys.begin() + (piece.rows.begin - rows.begin), keys.begin() + (piece.rows.end - rows.begin)};
   }
   std::vector<uint8_t> keys(piece.rows.size());
@@ -130,10 +131,46 @@ ColumnReads PieceOrders::list_reads(const ShardPieces& shard) const {
   return reads;
 }
 
+PieceOrders::ShardOrders& PieceOrders::get_latest_orders() const {
+  const std::lock_guard lock(mutex_);
+  return latest_orders_[std::this_thread::get_id()];
+}
+
+std::shared_ptr<const SortPlan> PieceOrders::get_sort_plan(const ShardPieces& shard, size_t index,
+                                                           const RowSelection* selection) const {
+  ShardOrders& latest = get_latest_orders();
+  if (latest.shard != shard.shard)
+    throw_internal("cannot plan a sort: shard_begin={} has no orders", shard.shard.begin);
+  const RowOrderPointer order = latest.orders[index];
+  if (!order) return nullptr;
+  const Piece& piece = shard.pieces[index];
+  CacheKey key{fmt::format("{}{}-{}", kSortPlanPrefix, piece.rows.begin, piece.rows.end), CacheScope::kJob};
+  if (selection != nullptr) {
+    const size_t first_word = piece.first_position / 64;
+    const std::span<const uint64_t> words =
+        selection->get_mask().subspan(first_word, (piece.first_position + piece.rows.size() + 63) / 64 - first_word);
+    key.name += fmt::format("/{}/{:x}", piece.first_position,
+                            compute_checksum({reinterpret_cast<const char*>(words.data()), words.size_bytes()}));
+  }
+  latest.plans.resize(shard.pieces.size());
+  auto& [latest_key, plan] = latest.plans[index];
+  if (latest_key == key.name) return plan;
+  plan = context_.cache->find_or_create_object<const SortPlan>(key, [&]() -> SizedObject<const SortPlan> {
+    has_sort_plans_ = true;
+    const auto created = std::make_shared<const SortPlan>(*order, selection, piece.first_position);
+    return {created, created->get_memory_size()};
+  });
+  latest_key = std::move(key.name);
+  return plan;
+}
+
+void PieceOrders::erase_sort_plans() const {
+  if (has_sort_plans_.exchange(false))
+    context_.cache->erase_entries_with_prefix({std::string(kSortPlanPrefix), CacheScope::kJob});
+}
+
 std::vector<RowOrderPointer> PieceOrders::list_orders(const ShardPieces& shard) const {
-  std::unique_lock lock(mutex_);
-  ShardOrders& latest = latest_orders_[std::this_thread::get_id()];
-  lock.unlock();
+  ShardOrders& latest = get_latest_orders();
   if (latest.shard != shard.shard) {
     latest = {};
     latest = {shard.shard, load_orders(shard)};

@@ -1,16 +1,19 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "blocks/block_key.h"
 #include "cache/cache.h"
 #include "shard/row_order.h"
 #include "shard/shard_pieces.h"
+#include "shard/sort_plan.h"
 #include "step/job_context.h"
 
 namespace exactsplit {
@@ -39,6 +42,13 @@ class PieceOrders {
   // work. Throws as Dataset's reads do.
   [[nodiscard]] std::vector<RowOrderPointer> list_orders(const ShardPieces& shard) const;
 
+  // Returns the plan that sorts the rows of `selection`, which is null for all, in the piece with `index`. Returns null
+  // for file order. Call it after this thread's list_orders of `shard`.
+  [[nodiscard]] std::shared_ptr<const SortPlan> get_sort_plan(const ShardPieces& shard, size_t index,
+                                                              const RowSelection* selection) const;
+  // Removes all plans from the cache.
+  void erase_sort_plans() const;
+
   // These take one of the block_rows of a sorted piece, and read no input. find_order returns null if it is unknown.
   [[nodiscard]] RowOrderPointer find_order(const Piece& piece, RowRange rows) const;
   [[nodiscard]] bool contains_order(const Piece& piece, RowRange rows) const;
@@ -50,8 +60,10 @@ class PieceOrders {
   struct ShardOrders {
     RowRange shard;
     std::vector<RowOrderPointer> orders;
+    std::vector<std::pair<std::string, std::shared_ptr<const SortPlan>>> plans;  // By piece, with their cache keys.
   };
 
+  [[nodiscard]] ShardOrders& get_latest_orders() const;
   [[nodiscard]] std::vector<RowOrderPointer> load_orders(const ShardPieces& shard) const;
   [[nodiscard]] BlockKey get_block_key(const Piece& piece, RowRange rows) const;
   [[nodiscard]] CacheKey get_cache_key(const Piece& piece, RowRange rows) const;
@@ -64,6 +76,7 @@ class PieceOrders {
   mutable std::mutex mutex_;
   // Each thread's last result, in its scratch memory. With a full cache, every column would sort the rows again.
   mutable std::map<std::thread::id, ShardOrders> latest_orders_;
+  mutable std::atomic<bool> has_sort_plans_ = false;
 };
 
 }  // namespace exactsplit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -13,52 +14,44 @@ namespace exactsplit {
 // this order. The order of some of the rows is a subsequence of that of all. Immutable.
 class RowOrder {
  public:
-  // Rows are stored as 16-bit offsets in windows of this size.
-  static constexpr size_t kWindowRowCount = size_t{1} << 16;
-
-  // The rows of one key in one window.
-  struct Run {
-    Range positions;
-    uint32_t first_window_row = 0;
-    uint8_t key = 0;
-  };
-
   // `keys` has one element for each row.
   explicit RowOrder(std::span<const uint8_t> keys);
 
   // Identifies the keys. Never 0.
   [[nodiscard]] uint64_t get_digest() const { return digest_; }
-  [[nodiscard]] size_t get_row_count() const { return offsets_.size(); }
-  [[nodiscard]] size_t get_window_count() const { return (get_row_count() + kWindowRowCount - 1) / kWindowRowCount; }
-  [[nodiscard]] size_t get_memory_size() const;
-  [[nodiscard]] std::span<const Run> get_runs() const { return runs_; }
-  [[nodiscard]] std::span<const uint16_t> get_offsets(const Run& run) const {
-    return std::span(offsets_).subspan(run.positions.begin, run.positions.size());
-  }
+  [[nodiscard]] std::span<const uint8_t> get_keys() const { return keys_; }
+  [[nodiscard]] size_t get_memory_size() const { return keys_.size() + std::span(checkpoints_).size_bytes(); }
 
-  // Writes the constructor's argument to `keys`.
-  void copy_keys(std::span<uint8_t> keys) const;
   // Returns the positions of `rows`, ascending.
   [[nodiscard]] RangeSet find_positions(Range rows) const;
 
+  // Calls visit(row, position) for each row, in file order.
+  template <typename Visitor>
+  void visit_rows(Visitor visit) const {
+    KeyPositions positions = checkpoints_.front();
+    const std::span<const uint8_t> keys = keys_;
+    for (size_t row = 0; row < keys.size(); ++row) visit(row, positions[keys[row]]++);
+  }
+
  private:
+  // For each key, the position of its next row.
+  using KeyPositions = std::array<uint32_t, UINT8_MAX + 1>;
+  static constexpr size_t kCheckpointRowCount = 4096;
+
+  [[nodiscard]] KeyPositions find_key_positions(size_t row) const;
+
   uint64_t digest_;
-  std::vector<Run> runs_;          // By position.
-  std::vector<uint16_t> offsets_;  // By position.
+  std::vector<uint8_t> keys_;
+  std::vector<KeyPositions> checkpoints_;  // At the multiples of kCheckpointRowCount, and then at the end.
 };
 
-// Writes get_value(row) to `output` for the row of each position. `order` has `row_count` rows, or is null for file
+// Writes get_value(row) to `output` at the position of each row. `order` has `row_count` rows, or is null for file
 // order.
 template <typename Function, typename Value>
 void gather_values(const RowOrder* order, size_t row_count, Function get_value, Value* output) {
-  if (order == nullptr) {
-    for (size_t row = 0; row < row_count; ++row) output[row] = get_value(row);
-    return;
-  }
-  for (const RowOrder::Run& run : order->get_runs()) {
-    const size_t first_row = run.first_window_row;
-    for (const uint16_t offset : order->get_offsets(run)) *output++ = get_value(first_row + offset);
-  }
+  if (order != nullptr)
+    return order->visit_rows([=](size_t row, size_t position) { output[position] = get_value(row); });
+  for (size_t row = 0; row < row_count; ++row) output[row] = get_value(row);
 }
 
 }  // namespace exactsplit

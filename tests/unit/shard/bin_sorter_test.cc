@@ -13,7 +13,7 @@ namespace exactsplit {
 namespace {
 
 std::vector<uint8_t> create_keys(std::mt19937& random) {
-  std::vector<uint8_t> keys(1 + random() % (3 * RowOrder::kWindowRowCount));
+  std::vector<uint8_t> keys(1 + random() % (random() % 4 == 0 ? 200 : 100'000));
   const uint32_t key_count = std::array{1, 2, 8, 16, 256}[random() % 5];
   for (uint8_t& key : keys) key = std::min(random() % key_count, random() % key_count) * 37;
   if (random() % 4 == 0) std::ranges::sort(keys, std::greater());
@@ -35,9 +35,6 @@ TEST(RowOrderTest, SortsStablyAndLocatesAnyRows) {
     std::vector<uint32_t> rows(keys.size());
     gather_values(&order, keys.size(), std::identity(), rows.data());
     ASSERT_EQ(rows, sort_rows(keys)) << seed;
-    std::vector<uint8_t> copied_keys(keys.size());
-    order.copy_keys(copied_keys);
-    ASSERT_EQ(copied_keys, keys) << seed;
 
     const uint64_t begin = random() % keys.size();
     const Range part{begin, begin + 1 + random() % (keys.size() - begin)};
@@ -53,10 +50,8 @@ TEST(RowOrderTest, SortsStablyAndLocatesAnyRows) {
 void check_sorter(int seed) {
   std::mt19937 random(seed);
   const std::vector<uint8_t> keys = create_keys(random);
-  std::vector<double> edges(500);
-  std::iota(edges.begin(), edges.end(), 0);
-  std::vector<float> values(keys.size());
-  for (float& value : values) value = static_cast<float>(random() % edges.size());
+  std::vector<uint16_t> bins(keys.size());
+  std::ranges::generate(bins, std::ref(random));
 
   const size_t first_position = random() % 200;
   const uint32_t percentage = std::array{0, 2, 40, 90, 100}[random() % 5];
@@ -65,24 +60,28 @@ void check_sorter(int seed) {
   for (size_t position = first_position; const uint32_t row : sort_rows(keys)) {
     if (random() % 100 < percentage) {
       mask[position / 64] |= uint64_t{1} << position % 64;
-      expected.push_back(static_cast<uint16_t>(values[row]));
+      expected.push_back(bins[row]);
     }
     ++position;
   }
   const RowSelection selection(mask, first_position + keys.size());
   const RowOrder order(keys);
-  std::vector<uint16_t> scratch(BinSorter::get_scratch_size(keys.size()));
-  BinSorter sorter(order, percentage < 100 ? &selection : nullptr, first_position, scratch);
-  const NumericBinner binner(edges);
+  const SortPlan plan(order, percentage < 100 ? &selection : nullptr, first_position);
+  std::vector<uint16_t> scratch(BinSorter::get_scratch_size(plan));
+  BinSorter sorter(plan, scratch);
   for (size_t row = 0; row < keys.size();) {
-    const size_t count = std::min(
-        {1 + random() % kMaxBatchRows, keys.size() - row, RowOrder::kWindowRowCount - row % RowOrder::kWindowRowCount});
-    const std::span<const float> batch = std::span(values).subspan(row, count);
-    random() % 2 == 0 ? sorter.add_numbers(row, batch, binner)
-                      : sorter.add_bins(row, std::vector<uint16_t>(batch.begin(), batch.end()));
+    const size_t count = std::min<size_t>(1 + random() % (random() % 2 == 0 ? 100 : 4096), keys.size() - row);
+    const std::span<const uint16_t> batch = std::span(bins).subspan(row, count);
+    std::vector<uint16_t> buffer(count + RowSelection::kPaddingCount);
+    sorter.add_bins(plan.row_selection ? plan.row_selection->select_values(row, batch, buffer.data()) : batch);
     row += count;
   }
-  EXPECT_TRUE(std::ranges::equal(sorter.get_bins(), expected)) << seed;
+  std::vector<uint16_t> sorted_bins;
+  sorter.pass_bins(1000, [&](std::span<const uint16_t> part) {
+    EXPECT_LE(part.size(), 1000);
+    sorted_bins.insert(sorted_bins.end(), part.begin(), part.end());
+  });
+  EXPECT_TRUE(sorted_bins == expected) << seed;
 }
 
 TEST(BinSorterTest, CollectsSelectedBinsFromAnyBatchesOnEveryTarget) {
