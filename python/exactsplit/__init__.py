@@ -2,11 +2,10 @@
 
 from .client import Client
 from .delta import list_delta_files
-from .errors import ExactsplitError, RefusedError, UnavailableError
+from .errors import ExactsplitError, MismatchError, RefusedError, UnavailableError
 from .iceberg import list_iceberg_files
-from .local import apply_policy, compare_policies, evaluate_policy, run_local_job
+from .local import apply_policy, compare_policies, evaluate_policy, export_sql, run_local_job
 from .results import Comparison, Evaluation, JobResult, JobStatus, Policy, load_policy
-from .sql import export_sql
 
 __all__ = [
     "Client",
@@ -15,6 +14,7 @@ __all__ = [
     "ExactsplitError",
     "JobResult",
     "JobStatus",
+    "MismatchError",
     "Policy",
     "RefusedError",
     "UnavailableError",

@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 
 import pandas as pd
 
+from .commands import Commands
 from .credentials import load_credentials
 from .errors import ExactsplitError, RefusedError, UnavailableError
 from .jobs import URI_PATTERN, JobArgument, PathArgument, load_job
@@ -26,6 +27,7 @@ from .transport import Transport
 LONG_POLL_MILLISECONDS = 500
 REPLICATION_RETRY_DELAY = 1
 JOB_ID_SIZE = 24
+MAX_PROGRAM_TIMEOUT = 365 * 24 * 3600  # The command line has no infinite --timeout.
 # A job that is denied access from its start most likely has wrong permissions, so the client reports it early.
 ACCESS_DENIED_TIMEOUT = 10
 MAX_STATUS_WORKER_COUNT = 3
@@ -37,13 +39,13 @@ POSITION_KEYS = ["step_index", "finished_tile_count", "fraction", "activity_coun
 Result = TypeVar("Result")
 
 
-class Client:
+class Client(Commands):
     """A client of one cluster that switches to another worker when one fails or pauses. Not thread-safe.
 
     `cluster` is "HOST:PORT[,...]" or a list of addresses. `credentials` defaults to that of the command line.
     After `timeout` seconds without a response or without progress, a method raises UnavailableError; the job continues.
     With None, it waits without limit.
-    The `exactsplit` program, or `program`, lists a job's plain paths on this machine.
+    The `exactsplit` program, or `program`, lists a job's plain paths on this machine, and runs the inherited methods.
     """
 
     def __init__(
@@ -57,10 +59,13 @@ class Client:
         timeout = math.inf if timeout is None else timeout
         if not isinstance(timeout, int | float) or not timeout >= 0:
             raise RefusedError(f"invalid timeout={timeout!r}: expected a non-negative number of seconds, or None")
-        addresses = cluster.split(",") if isinstance(cluster, str) else cluster
+        addresses = cluster.split(",") if isinstance(cluster, str) else list(cluster)
         self._transport = Transport(addresses, load_credentials(credentials), timeout)
         self._timeout = timeout
-        self._program = program
+        options = [f"--cluster={','.join(map(str.strip, addresses))}"]
+        options += [f"--timeout={max(math.ceil(1000 * min(timeout, MAX_PROGRAM_TIMEOUT)), 1)}ms"]
+        options += [f"--credentials={Path(credentials).absolute()}"] if credentials else []
+        super().__init__(program, options)
         self._job_file_paths: dict[str, tuple[str, ...]] = {}
 
     def run_job(

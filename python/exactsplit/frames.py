@@ -1,4 +1,4 @@
-"""Writes the columns of a DataFrame as Parquet files that the program can read."""
+"""Writes the columns of a pandas, Arrow or Polars table as Parquet files that the program can read."""
 
 import contextlib
 import numbers
@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from decimal import Decimal
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 import pandas as pd
@@ -18,11 +18,36 @@ from .errors import RefusedError
 from .intervals import Column, has_intervals, match_document_spellings
 from .jobs import get_settings
 
+Frame: TypeAlias = pd.DataFrame | pa.Table
+
 FILE_ROW_COUNT = 250_000
 
 
+def is_frame(data: object) -> bool:
+    """Returns whether `data` holds rows in memory. Polars and other libraries have Arrow's stream interface."""
+    return isinstance(data, pd.DataFrame | pa.Table) or hasattr(data, "__arrow_c_stream__")
+
+
+def load_frame(data: Any) -> Frame:
+    """Reads a stream to its end. A table's buffers are not copied."""
+    if isinstance(data, pd.DataFrame | pa.Table):
+        return data
+    if not is_frame(data):
+        raise RefusedError(
+            f"invalid data: expected a pandas DataFrame, or an Arrow or Polars table, found {type(data)}"
+        )
+    try:
+        return pa.table(data)
+    except (pa.ArrowException, TypeError, ValueError) as error:
+        raise RefusedError(f"cannot convert data of {type(data)} to an Arrow table: {error}") from error
+
+
+def list_column_names(data: Frame) -> list[str]:
+    return list(map(str, data.column_names if isinstance(data, pa.Table) else data.columns))
+
+
 def convert_frame(
-    data: pd.DataFrame,
+    data: Frame,
     column_names: Collection[str],
     documents: Sequence[Mapping[str, Any]],
     *,
@@ -32,17 +57,15 @@ def convert_frame(
 
     `documents` are the jobs and policies that will read the columns. The last declares the label and the treatment.
     """
-    if not isinstance(data, pd.DataFrame):
-        raise RefusedError(f"invalid data: expected a pandas DataFrame, found {type(data)}")
     indicator_names = _list_indicator_columns(get_settings(documents[-1]))
     text_names = {name for document in documents for name in _list_text_columns(get_settings(document))}
     columns = {}
-    for index, name in enumerate(map(str, data.columns)):
+    for index, name in enumerate(list_column_names(data)):
         if name not in column_names:
             continue
         if name in columns:
             raise RefusedError(f"cannot convert the DataFrame: two columns have the name {name!r}")
-        column = data.iloc[:, index]
+        column = _get_column(data, index)
         try:
             values = _convert_column(_replace_mixed_booleans(column) if name in indicator_names else column)
         except (pa.ArrowException, TypeError, ValueError) as error:
@@ -55,13 +78,13 @@ def convert_frame(
     return columns
 
 
-def convert_other_columns(data: pd.DataFrame, column_names: Collection[str]) -> dict[str, Column]:
+def convert_other_columns(data: Frame, column_names: Collection[str]) -> dict[str, Column]:
     """Returns the columns that are not in `column_names`, except those that the program could not read."""
     columns = {}
-    for index, name in enumerate(map(str, data.columns)):
+    for index, name in enumerate(list_column_names(data)):
         if name not in column_names:
             with contextlib.suppress(pa.ArrowException, TypeError, ValueError):
-                columns[name] = _convert_other_column(data.iloc[:, index])
+                columns[name] = _convert_other_column(_get_column(data, index))
     return {name: values for name, values in columns.items() if _is_profiled_type(values.type)}
 
 
@@ -82,6 +105,23 @@ def write_columns(columns: dict[str, Column], directory: Path) -> None:
             list(executor.map(write_file, range(0, max(table.num_rows, 1), FILE_ROW_COUNT)))
     except pa.ArrowException as error:
         raise RefusedError(f"cannot convert the DataFrame to Parquet: {error}") from error
+
+
+def _get_column(data: Frame, index: int) -> pd.Series:
+    """Wraps an Arrow column without a copy."""
+    if isinstance(data, pd.DataFrame):
+        return data.iloc[:, index]
+    values = data.column(index)
+    data_type = values.type
+    if pa.types.is_dictionary(data_type):
+        value_type = _replace_view_type(data_type.value_type)
+        values = values.cast(pa.dictionary(data_type.index_type, value_type)).cast(value_type)
+    return pd.Series(pd.arrays.ArrowExtensionArray(values.cast(_replace_view_type(values.type))), copy=False)
+
+
+def _replace_view_type(data_type: pa.DataType) -> pa.DataType:
+    """Polars uses these types, which few of pyarrow's functions support."""
+    return {"string_view": pa.large_string(), "binary_view": pa.large_binary()}.get(str(data_type), data_type)
 
 
 def _list_indicator_columns(settings: Mapping[str, Any]) -> list[str]:

@@ -4,19 +4,20 @@ import itertools
 import json
 import os
 import re
-import tempfile
-import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet
 
+from .commands import Commands, PolicyArgument, create_temporary_directory
 from .errors import RefusedError
-from .frames import convert_frame, convert_other_columns, write_columns
+from .frames import Frame, convert_frame, convert_other_columns, is_frame, list_column_names, load_frame, write_columns
+from .intervals import Column
 from .jobs import JobArgument, PathArgument, iterate_column_names, load_job
 from .outputs import check_output_path, is_stream_path, list_input_paths, parse_path_options, remove_path_option
 from .program import run_program
@@ -24,18 +25,11 @@ from .results import Comparison, Evaluation, JobResult, Policy, load_policy
 
 SUMMARY_PATTERN = re.compile(rb"^job ([0-9a-f]+) counted", re.MULTILINE)
 ROW_INDEX_COLUMN = "__exactsplit_row_index"
-WARNINGS_BY_TRAINING_OVERLAP = {
-    "identical_counts": "the evaluated rows match the training counts, so the estimates are optimistic",
-    "shared_files": "the evaluated rows may include training rows, so the estimates may be optimistic",
-    "replaced_files": "the evaluated files replaced the training files, so the estimates may be optimistic",
-    "disjoint_filters": "the evaluated rows are not verified as a holdout: the policy's filter does not select the "
-    "training rows from data, so the estimates may be optimistic",
-}
 
 
 def run_local_job(
     job: JobArgument,
-    data: pd.DataFrame | None = None,
+    data: Any = None,
     *,
     worker_count: int = 1,
     store: PathArgument | None = None,
@@ -44,8 +38,9 @@ def run_local_job(
 ) -> JobResult:
     """Runs `job`, a job file or its content, on temporary workers.
 
-    `data` replaces the job's input paths. Its index is ignored. `program` defaults to $EXACTSPLIT_PROGRAM, then to the
-    platform wheel's program, and then to `exactsplit` on the PATH. `options` are further arguments of `exactsplit run`.
+    `data`, a pandas, Arrow or Polars table, replaces the job's input paths. Its index is ignored. `program` defaults to
+    $EXACTSPLIT_PROGRAM, then to the platform wheel's program, and then to `exactsplit` on the PATH.
+    `options` are further arguments of `exactsplit run`.
     """
     document = load_job(job)
     directory_options = parse_path_options(options, ["--data-directory"])
@@ -56,14 +51,14 @@ def run_local_job(
     stream_path = output_paths["--output"] if is_stream_path(output_paths.get("--output", "")) else None
     if stream_path:  # The policy cannot be read back from it.
         options = remove_path_option(options, "--output")
-    with _create_directory() as directory:
+    with create_temporary_directory() as directory:
         job_path, data_path, report_path = (directory / name for name in ("job.json", "data", "report.json"))
         if data is not None:
             if not isinstance(job_input := document.setdefault("input", {}), dict):
                 raise RefusedError("invalid job at $.input: expected an object")
             job_input["paths"] = [str(data_path)]
             job_input.pop("inventory", None)
-            write_columns(convert_frame(data, set(iterate_column_names(document)), [document]), data_path)
+            write_columns(convert_frame(load_frame(data), set(iterate_column_names(document)), [document]), data_path)
         job_path.write_text(json.dumps(document))
         arguments = ["run", str(job_path), f"--report={report_path}", *_format_options(worker_count, store)]
         process = run_program(program, [*arguments, *options])
@@ -76,8 +71,8 @@ def run_local_job(
 
 
 def evaluate_policy(
-    policy: Policy | PathArgument,
-    data: pd.DataFrame,
+    policy: PolicyArgument,
+    data: Any,
     *,
     worker_count: int = 1,
     store: PathArgument | None = None,
@@ -86,22 +81,19 @@ def evaluate_policy(
 ) -> Evaluation:
     """Counts `policy` on the rows of `data` that pass its filter, and estimates its value.
 
+    `data` is a table in memory, or stored data as for Client.evaluate_policy.
     Warns if those are the training rows, or if a filter suggests a holdout that `data` does not confirm.
     `options` are further arguments of `exactsplit evaluate`. The other arguments are those of run_local_job.
     """
-    with _create_directory() as directory:
-        arguments = _write_inputs([policy], data, options, directory, has_all_columns=True)
-        process = run_program(program, ["evaluate", "--json", *_format_options(worker_count, store), *arguments])
-    evaluation = Evaluation(json.loads(process.stdout))
-    if message := WARNINGS_BY_TRAINING_OVERLAP.get(evaluation.training_overlap):
-        warnings.warn(message, stacklevel=2)
-    return evaluation
+    with _write_frame([policy], data, options, has_all_columns=True) as stored_data:
+        commands = Commands(program, _format_options(worker_count, store))
+        return commands.evaluate_policy(policy, stored_data, options=options)
 
 
 def compare_policies(
-    old_policy: Policy | PathArgument,
-    new_policy: Policy | PathArgument,
-    data: pd.DataFrame,
+    old_policy: PolicyArgument,
+    new_policy: PolicyArgument,
+    data: Any,
     *,
     value: bool = False,
     worker_count: int = 1,
@@ -114,20 +106,15 @@ def compare_policies(
     `value` also estimates the difference in value, and warns of the new policy's training rows as evaluate_policy does.
     `options` are further arguments of `exactsplit diff`. The other arguments are those of run_local_job.
     """
-    options = [*options, *(["--value"] if value else [])]
-    has_value = not {"--value", "--require-improvement"}.isdisjoint(options)
-    with _create_directory() as directory:
-        arguments = _write_inputs([old_policy, new_policy], data, options, directory, has_all_columns=has_value)
-        process = run_program(program, ["diff", "--json", *_format_options(worker_count, store), *arguments])
-    document = json.loads(process.stdout)
-    if message := WARNINGS_BY_TRAINING_OVERLAP.get(document.get("training_overlap")):
-        warnings.warn(message, stacklevel=2)
-    return Comparison(document)
+    has_value = value or not {"--value", "--require-improvement"}.isdisjoint(options)
+    with _write_frame([old_policy, new_policy], data, options, has_all_columns=has_value) as stored_data:
+        commands = Commands(program, _format_options(worker_count, store))
+        return commands.compare_policies(old_policy, new_policy, stored_data, value=value, options=options)
 
 
 def apply_policy(
-    policy: Policy | PathArgument,
-    data: pd.DataFrame,
+    policy: PolicyArgument,
+    data: Any,
     *,
     worker_count: int = 1,
     store: PathArgument | None = None,
@@ -136,16 +123,36 @@ def apply_policy(
 ) -> pd.DataFrame:
     """Returns the decisions for the rows of `data` that pass the policy's filter, in their order and with their index.
 
+    The index of an Arrow or Polars table is the row's position.
     `options` are further arguments of `exactsplit apply`. The other arguments are those of run_local_job.
     """
-    with _create_directory() as directory:
-        output_directory = directory / "decisions"
-        arguments = _write_inputs([policy], data, options, directory, has_all_columns=False)
-        arguments += [f"--key={ROW_INDEX_COLUMN}", f"--output={output_directory}"]
-        run_program(program, ["apply", *_format_options(worker_count, store), *arguments])
+    frame = load_frame(data)
+    with _write_frame([policy], frame, options, has_all_columns=False) as data_directory:
+        output_directory = data_directory.with_name("decisions")
+        commands = Commands(program, _format_options(worker_count, store))
+        commands.apply_policy(policy, data_directory, keys=ROW_INDEX_COLUMN, output=output_directory, options=options)
         decisions = _read_decisions(output_directory)
+    index = frame.index if isinstance(frame, pd.DataFrame) else pd.RangeIndex(len(frame))
     row_indices = decisions.pop(ROW_INDEX_COLUMN).to_numpy()
-    return decisions.set_axis(data.index.take(row_indices))
+    return decisions.set_axis(index.take(row_indices))
+
+
+def export_sql(
+    policy: PolicyArgument,
+    *,
+    input_paths: PathArgument | Sequence[PathArgument] = (),
+    table: str | None = None,
+    store: PathArgument | None = None,
+    program: PathArgument | None = None,
+    options: Sequence[str] = (),
+) -> str:
+    """Returns a query for the decisions of `policy` on the Parquet files of `input_paths`, or on `table`.
+
+    Exactly one of the two is required. `options` are further arguments of `exactsplit export`, such as "--no-filter".
+    `store` and `program` are those of run_local_job.
+    """
+    commands = Commands(program, _format_store_option(store))
+    return commands.export_sql(policy, input_paths=input_paths, table=table, options=options)
 
 
 def _read_decisions(directory: Path) -> pd.DataFrame:
@@ -159,32 +166,39 @@ def _read_decisions(directory: Path) -> pd.DataFrame:
     return decisions
 
 
-@contextmanager
-def _create_directory() -> Iterator[Path]:
-    with tempfile.TemporaryDirectory(prefix="exactsplit-") as directory:
-        yield Path(directory)
-
-
 def _format_options(worker_count: int, store: PathArgument | None) -> list[str]:
-    return [f"--workers={worker_count}", *([] if store is None else [f"--store={os.fspath(store)}"])]
+    return [f"--workers={worker_count}", *_format_store_option(store)]
 
 
-def _write_inputs(
-    policies: Sequence[Policy | PathArgument],
-    data: pd.DataFrame,
-    options: Sequence[str],
-    directory: Path,
-    *,
-    has_all_columns: bool,
-) -> list[str]:
-    """Writes the policies, and the columns that they use or that `options` name. Returns their paths, and `options`.
+def _format_store_option(store: PathArgument | None) -> list[str]:
+    return [] if store is None else [f"--store={os.fspath(store)}"]
+
+
+@contextmanager
+def _write_frame(
+    policies: Sequence[PolicyArgument], data: Any, options: Sequence[str], *, has_all_columns: bool
+) -> Iterator[Any]:
+    """Yields a temporary directory with the rows of a table in memory, or else `data` itself."""
+    if not is_frame(data):
+        yield data
+        return
+    with create_temporary_directory() as directory:
+        columns = _convert_used_columns(policies, load_frame(data), options, has_all_columns=has_all_columns)
+        write_columns(columns, directory / "data")
+        del columns  # The program needs the memory.
+        yield directory / "data"
+
+
+def _convert_used_columns(
+    policies: Sequence[PolicyArgument], data: Frame, options: Sequence[str], *, has_all_columns: bool
+) -> dict[str, Column]:
+    """Returns the columns that the policies use or that `options` name.
 
     `has_all_columns` adds the columns that only the checks for confounding and repeated customers read.
     """
-    policy_paths = [directory / f"policy-{index}.json" for index in range(len(policies))]
     documents = [{key: job.get(key) for key in ("input", "types")} for job in map(load_job, _list_job_paths(options))]
     column_names = set(iterate_column_names(documents))
-    for argument, path in zip(policies, policy_paths, strict=True):
+    for argument in policies:
         try:
             policy = argument if isinstance(argument, Policy) else load_policy(argument)
             settings = policy.document["settings"]
@@ -194,16 +208,14 @@ def _write_inputs(
         except (KeyError, OSError, TypeError, ValueError) as error:
             raise RefusedError(f"cannot load the policy: {type(error).__name__}: {error}") from error
         documents.append(policy.document)
-        policy.write_file(path)
-    names = list(map(str, getattr(data, "columns", [])))
+    names = list_column_names(data)
     column_names.update(name for name in names if any(_has_column_name(option, name) for option in options))
     columns = convert_frame(data, column_names, documents, has_distinct_spellings="--distinct-spellings" in options)
     if has_all_columns:
         columns |= convert_other_columns(data, columns)
     else:  # An evaluation would check the row index as a serial number.
         columns[ROW_INDEX_COLUMN] = pa.array(np.arange(len(data)))
-    write_columns(columns, directory / "data")
-    return [*map(str, [*policy_paths, directory / "data"]), *options]
+    return columns
 
 
 def _has_column_name(option: str, name: str) -> bool:

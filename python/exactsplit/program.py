@@ -3,16 +3,15 @@
 import os
 import shutil
 import subprocess
-import warnings
 from collections.abc import Sequence
 from pathlib import Path
 
-from .errors import ExactsplitError, RefusedError, UnavailableError
+from .errors import ExactsplitError, MismatchError, RefusedError, UnavailableError, warn_caller
 from .jobs import PathArgument
 
 # Only the platform wheel has this file.
 BUNDLED_PROGRAM = Path(__file__).with_name("_program") / "bin/exactsplit"
-ERROR_TYPES_BY_EXIT_CODE = {2: RefusedError, 3: UnavailableError}
+ERROR_TYPES_BY_EXIT_CODE = {2: RefusedError, 3: UnavailableError, 4: MismatchError}
 
 
 def find_program(program: PathArgument | None) -> str:
@@ -37,5 +36,5 @@ def run_program(
         raise error_type(messages.removeprefix("error: ") or f"{path} ended with returncode={process.returncode}")
     for line in messages.splitlines():
         if line.startswith("warning: "):
-            warnings.warn(line.removeprefix("warning: "), stacklevel=3)
+            warn_caller(line.removeprefix("warning: "))
     return process
