@@ -71,7 +71,8 @@ test-end-to-end: build browser iceberg-environment
 	scripts/check_sanitizer_reports.sh $(BUILD_DIRECTORY)/sanitizer_reports \
 	  pytest --numprocesses $$((($(JOBS) + 1) / 2)) --dist worksteal $(PYTEST_OPTIONS) tests/integration tests/fault
 	scripts/check_sanitizer_reports.sh $(BUILD_DIRECTORY)/sanitizer_reports \
-	  .env-iceberg/bin/python -m pytest --numprocesses $$((($(JOBS) + 1) / 2)) $(PYTEST_OPTIONS) tests/iceberg
+	  .env-iceberg/bin/python -m pytest --numprocesses $$((($(JOBS) + 1) / 2)) --dist loadgroup $(PYTEST_OPTIONS) \
+	  tests/engines tests/iceberg
 
 build-fuzzers:
 	$(MAKE) build-all PRESET=clang

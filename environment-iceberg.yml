@@ -1,4 +1,4 @@
-# The environment of tests/iceberg. PyIceberg's build needs another Python than environment.yml has.
+# The environment of tests/iceberg and tests/engines. PyIceberg's build needs another Python than environment.yml has.
 name: exactsplit-iceberg
 channels: [conda-forge]
 dependencies:
@@ -7,6 +7,11 @@ dependencies:
   - pyarrow=25.0
   - pandas=3.0
   - sqlalchemy=2.1
+  - postgresql=16
+  - psycopg=3.2
+  - pyspark=4.1
+  - openjdk=21
+  - polars=1.44
   - pytest=9.1
   - pytest-xdist=3.8
   - pytest-timeout=2.4

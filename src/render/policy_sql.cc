@@ -16,14 +16,10 @@
 #include "model/text.h"
 #include "render/output_columns.h"
 #include "render/sql_category_check.h"
-#include "render/sql_filter.h"
-#include "render/sql_values.h"
+#include "render/sql_dialect.h"
 
 namespace exactsplit {
 namespace {
-
-// DuckDB evaluates a nested CASE on ever smaller vectors, so deeper levels are joins. See journal/sql-export.md.
-constexpr uint32_t kNestedLevelCount = 8;
 
 // Converts the cells of one source. Derived columns precede the source's, because DuckDB renames the second of two
 // columns with one name, except in the outermost SELECT. A conversion may raise an error, so the filter precedes all
@@ -34,9 +30,9 @@ constexpr std::string_view kValuesFormat = R"(  SELECT
     {filter} AS exactsplit_is_kept,
     *
   FROM (SELECT
-{filter_conversions}    source.*
-    FROM {relation} AS source) AS source) AS source
-  WHERE exactsplit_is_kept)";
+{filter_conversions}    {row_column}source.*
+    FROM {relation} AS source{fence}) AS source) AS source
+  WHERE exactsplit_is_kept{fence})";
 
 // DuckDB inlines a reference to a column of the same SELECT, so each step of the spelling check has its own. A table
 // may be a stream that can be read only once, so the rows are materialized if the category check reads them.
@@ -45,30 +41,30 @@ constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
 ), exactsplit_spellings AS (
   SELECT
 {folded_spellings}    *
-  FROM exactsplit_values
+  FROM exactsplit_values{fence}
 ), exactsplit_aliases AS (
   SELECT
 {spelling_aliases}    *
-  FROM exactsplit_spellings
+  FROM exactsplit_spellings{fence}
 ), exactsplit_rows_0 AS (
   SELECT
     {tree} AS exactsplit_leaf,
     *
-  FROM exactsplit_aliases
+  FROM exactsplit_aliases{fence}
 ){joined_levels}, exactsplit_routed_rows AS {materialization}(
-  FROM exactsplit_rows_{joined_level_count}
+  {select_all}FROM exactsplit_rows_{joined_level_count}
 ), exactsplit_leaves ({leaf_columns}) AS (
   VALUES
     {leaf_rows}
 ), exactsplit_decisions AS (
   SELECT
-{decisions}    r.* EXCLUDE ({derived_columns})
+{decisions}    {own_columns}
   FROM exactsplit_routed_rows AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf{stratum_match}{check}
 )
 SELECT * FROM exactsplit_decisions{input_check}
 )";
 
-// Moves each row of a split node to its child.
+// Moves each row of a split node to its child. Only DuckDB has joined levels.
 constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index} AS (
   SELECT r.* REPLACE (coalesce(2 * s.id + if(coalesce(CASE s.test{tests}
     END, s.missing_goes_left), 0, 1), r.exactsplit_leaf) AS exactsplit_leaf)
@@ -80,16 +76,18 @@ constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index
 
 constexpr std::string_view kSpellingCheckFormat = R"(CASE WHEN {cell} = {category} THEN {cell}
       WHEN {is_variant}
-      THEN error(concat('column ', {name}, ' has the value "', {cell}, '", but the policy spells its category "', {category},
-        '"; spell the values as in training, {remedy}')){null_check}
+      THEN {error}{null_check}
       ELSE {cell} END)";
+constexpr std::string_view kSpellingMessageFormat =
+    R"('column ', {name}, ' has the value "', {cell}, '", but the policy spells its category "', {category},
+        '"; spell the values as in training, {remedy}')";
 
-constexpr std::string_view kNullCheckFormat = R"(
-      WHEN if({cell} IS NULL, {refuses_missing}, {refuses_tokens} AND {cell} IN ({null_tokens}))
-      THEN error(concat('column ', {name}, ' has the value "', {cell}, '", but the policy decides differently for another ',
-        'spelling of null; spell the values as in training, or export with --distinct-spellings')))";
+constexpr std::string_view kNullCheckFormat = "\n      WHEN {}\n      THEN {}";
+constexpr std::string_view kNullMessageFormat =
+    R"('column ', {name}, ' has the value "', {cell}, '", but the policy decides differently for another ',
+        'spelling of null; spell the values as in training, or export with --distinct-spellings')";
 
-// A table may have been read from partition directories, which spell the missing stratum as nan.
+// For DuckDB. A table may have been read from partition directories, which spell the missing stratum as nan.
 constexpr std::string_view kStratumCheckFormat = R"(
     ELSE if({folded_cell} IN ({folded_strata}) OR CASE TRY_CAST({cell} AS DOUBLE)
         WHEN DOUBLE 'nan' THEN '' WHEN DOUBLE 'inf' THEN 'infinity' WHEN DOUBLE '-inf' THEN '-infinity' END IN ({folded_strata}),
@@ -97,24 +95,19 @@ constexpr std::string_view kStratumCheckFormat = R"(
         'spell the values as in training, or export with --distinct-spellings')),
       {unknown_stratum}))";
 
-constexpr std::string_view kUnknownStratumFormat =
-    R"(error(concat('column ', {name}, ' has the value "', {cell}, '", which is no stratum of the policy')))";
+constexpr std::string_view kUnknownStratumMessageFormat =
+    R"('column ', {name}, ' has the value "', {cell}, '", which is no stratum of the policy')";
 
-// SQL expressions for a split's category, its CategorySpelling and its AmbiguousNulls.
-struct CategoryOperands {
-  std::string category = "s.category";
-  std::string folded_category = "s.folded_category";
-  std::string category_alias = "s.category_alias";
-  std::string refuses_missing = "s.refuses_missing";
-  std::string refuses_tokens = "s.refuses_tokens";
-};
-
-CategoryOperands format_category_constants(const PolicySplit& split, const Settings& settings) {
+SqlCategory format_category_constants(const PolicySplit& split, const Settings& settings, const SqlDialect& dialect) {
   const std::string category = split.category.value_or("");
   const CategorySpelling spelling(category, settings.get_type(split.feature).kind);
   const AmbiguousNulls nulls = find_ambiguous_nulls(split);
-  return {format_sql_text(category), format_sql_text(spelling.folded_text), format_sql_text(spelling.alias),
-          fmt::to_string(nulls.includes_missing_cells), fmt::to_string(nulls.includes_null_tokens)};
+  return {category,
+          dialect.format_text(category),
+          dialect.format_text(spelling.folded_text),
+          dialect.format_text(spelling.alias),
+          fmt::to_string(nulls.includes_missing_cells),
+          fmt::to_string(nulls.includes_null_tokens)};
 }
 
 // SQL matches names without regard to ASCII case, so it could read the wrong one of "Age" and "age".
@@ -145,11 +138,12 @@ std::string format_columns(const std::map<std::string, std::string>& expressions
 class QueryBuilder {
  public:
   // The derived columns have the same names and types for each `source` of `input`.
-  QueryBuilder(const Policy& policy, const SqlInput& input, const SqlSource& source, SqlChecks checks)
-      : policy_(policy), input_(input), source_(source), checks_spellings_(checks.checks_spellings) {
+  QueryBuilder(const Policy& policy, const SqlInput& input, const SqlSource& source, SqlChecks checks,
+               const SqlDialect& dialect)
+      : dialect_(dialect), policy_(policy), input_(input), source_(source), checks_spellings_(checks.checks_spellings) {
     for (const FilterCondition& condition : policy.settings.filter)
       check_name_is_distinct(condition.column, policy.settings);
-    filter_ = format_sql_filter(
+    filter_ = dialect.format_filter(
         policy.settings,
         {std::bind_front(&QueryBuilder::add_conversion, this), std::bind_front(&QueryBuilder::add_expression, this)},
         source);
@@ -161,21 +155,23 @@ class QueryBuilder {
       leaf_rows_[&node] = fmt::format("{}, {}", format_node_key(node), format_treatment(treatment));
     }
     append_trees();
-    for (uint32_t depth = kNestedLevelCount; depth < kMaxTreeDepth; ++depth) add_joined_level(depth);
+    for (uint32_t depth = syntax_.nested_level_count; depth < kMaxTreeDepth; ++depth) add_joined_level(depth);
     if (has_strata()) add_decision("l.stratum", kStratumColumn);
     add_decision("CAST(l.id AS BIGINT)", kLeafColumn);
     add_treatment_decision();
     for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) add_cutoff(index);
     if (!checks.checks_matches) return;
     category_check_ = format_sql_category_check(
-        policy, "exactsplit_routed_rows", has_strata() ? fmt::format("coalesce({}, '')", stratum_alias_) : "''",
+        dialect, policy, "exactsplit_routed_rows",
+        has_strata() ? fmt::format("coalesce({}, '')", stratum_alias_) : "''",
         [this](const std::string& feature) { return add_conversion(feature, ColumnKind::kCategorical); });
   }
 
   [[nodiscard]] std::string format_values() const {
     return fmt::format(kValuesFormat, fmt::arg("conversions", format_columns(conversions_)),
                        fmt::arg("filter", filter_), fmt::arg("filter_conversions", format_columns(filter_conversions_)),
-                       fmt::arg("relation", source_.relation));
+                       fmt::arg("relation", source_.relation), fmt::arg("row_column", syntax_.row_column),
+                       fmt::arg("fence", syntax_.fence));
   }
 
   // `values` is the union of format_values() over all sources.
@@ -192,9 +188,11 @@ class QueryBuilder {
         fmt::arg("leaf_columns", get_key_columns() + leaf_columns_),
         fmt::arg("stratum_match", format_stratum_match("l")),
         fmt::arg("leaf_rows", fmt::format("({})", fmt::join(std::views::values(leaf_rows_), "),\n    ("))),
-        fmt::arg("materialization", category_check_.empty() ? "" : "MATERIALIZED "),
+        fmt::arg("materialization", category_check_.empty() ? "" : syntax_.materialized),
+        fmt::arg("fence", syntax_.fence), fmt::arg("select_all", syntax_.select_all),
         fmt::arg("check", category_check_.empty() ? "" : "\n  WHERE " + category_check_),
-        fmt::arg("decisions", decisions_), fmt::arg("derived_columns", derived_columns));
+        fmt::arg("decisions", decisions_),
+        fmt::arg("own_columns", fmt::format(fmt::runtime(syntax_.own_columns_format), derived_columns)));
   }
 
  private:
@@ -202,8 +200,8 @@ class QueryBuilder {
 
   // The columns that identify a node in a joined table, and their values.
   [[nodiscard]] std::string get_key_columns() const { return has_strata() ? "stratum, id" : "id"; }
-  static std::string format_node_key(const PolicyNode& node) {
-    return (node.stratum ? format_sql_text(*node.stratum) + ", " : "") + std::to_string(node.id);
+  [[nodiscard]] std::string format_node_key(const PolicyNode& node) const {
+    return (node.stratum ? dialect_.format_text(*node.stratum) + ", " : "") + std::to_string(node.id);
   }
 
   [[nodiscard]] std::string format_stratum_match(std::string_view table) const {
@@ -212,63 +210,70 @@ class QueryBuilder {
 
   // Returns the name of the derived column that holds `column` read as `kind`.
   std::string add_conversion(const std::string& column, ColumnKind kind) {
-    std::string alias = quote_sql_identifier(column + (kind == ColumnKind::kNumeric ? " as number" : " as text"));
+    std::string alias =
+        dialect_.name_derived_column(column + (kind == ColumnKind::kNumeric ? " as number" : " as text"));
     if (!conversions_.contains(alias) && !filter_conversions_.contains(alias)) {
       check_name_is_distinct(column, policy_.settings);
-      conversions_[alias] = format_sql_conversion(column, kind, create_cell_rules(policy_.settings, column));
+      conversions_[alias] = dialect_.format_conversion(column, kind, create_cell_rules(policy_.settings, column));
     }
     return alias;
   }
 
   std::string add_expression(const std::string& name, const std::string& expression) {
-    return conversions_.emplace(quote_sql_identifier(name), expression).first->first;
+    return conversions_.emplace(dialect_.name_derived_column(name), expression).first->first;
   }
 
   std::string format_number_comparison(const std::string& column, std::string_view comparison, double number) {
-    return fmt::format("{} {} {}", add_conversion(column, ColumnKind::kNumeric), comparison, format_sql_number(number));
+    return fmt::format("{} {} {}", add_conversion(column, ColumnKind::kNumeric), comparison,
+                       dialect_.format_number(number));
   }
 
   // Returns the text of `column`, to be compared with operands.category.
-  std::string format_checked_text(const std::string& column, const CategoryOperands& operands) {
+  std::string format_checked_text(const std::string& column, const SqlCategory& operands) {
     std::string cell = add_conversion(column, ColumnKind::kCategorical);
     const TypeKind type = policy_.settings.get_type(column).kind;
-    const std::string name = format_sql_text(column);
+    const std::string name = dialect_.format_text(column);
     const auto format_check = [&](std::string_view is_variant, std::string_view remedy, std::string_view null_check) {
+      const std::string message = fmt::format(kSpellingMessageFormat, fmt::arg("name", name), fmt::arg("cell", cell),
+                                              fmt::arg("category", operands.category), fmt::arg("remedy", remedy));
       return fmt::format(kSpellingCheckFormat, fmt::arg("cell", cell), fmt::arg("category", operands.category),
-                         fmt::arg("is_variant", is_variant), fmt::arg("name", name), fmt::arg("remedy", remedy),
+                         fmt::arg("is_variant", is_variant),
+                         fmt::arg("error", dialect_.format_error(message, syntax_.text_type)),
                          fmt::arg("null_check", null_check));
     };
     if (!checks_spellings_) {
       // --distinct-spellings does not cover the bounds of an interval.
       if (type != TypeKind::kUndeclared || !interval_features_.contains(column)) return cell;
-      return format_check(
-          fmt::format("{} = {}", format_sql_shortened_interval(cell), format_sql_shortened_interval(operands.category)),
-          R"(or declare the column as "text" (--type))", "");
+      return format_check(fmt::format("{} = {}", dialect_.format_shortened_interval(cell),
+                                      dialect_.format_shortened_interval(operands.category)),
+                          R"(or declare the column as "text" (--type))", "");
     }
-    const std::string folded_cell = quote_sql_identifier(column + " as unified spelling");
-    const std::string cell_alias = quote_sql_identifier(column + " as unified type");
+    const std::string folded_cell = dialect_.name_derived_column(column + " as unified spelling");
+    const std::string cell_alias = dialect_.name_derived_column(column + " as unified type");
     const auto [null_tokens, is_new] = null_tokens_.try_emplace(column);
     if (is_new) {
-      folded_spellings_[folded_cell] = format_sql_folded_spelling(cell, type);
-      spelling_aliases_[cell_alias] = format_sql_spelling_alias(folded_cell, type);
-      null_tokens->second = format_sql_texts(list_unknown_null_tokens(policy_, column));
+      folded_spellings_[folded_cell] = dialect_.format_folded_spelling(cell, type);
+      spelling_aliases_[cell_alias] = dialect_.format_spelling_alias(folded_cell, type);
+      null_tokens->second = dialect_.format_texts(list_unknown_null_tokens(policy_, column));
     }
     std::string null_check;
     if (operands.refuses_tokens != "false") {
-      null_check = fmt::format(kNullCheckFormat, fmt::arg("cell", cell), fmt::arg("name", name),
-                               fmt::arg("refuses_missing", operands.refuses_missing),
-                               fmt::arg("refuses_tokens", operands.refuses_tokens),
-                               fmt::arg("null_tokens", null_tokens->second.empty() ? "NULL" : null_tokens->second));
+      const std::string is_refused_token = fmt::format("{} AND {} IN ({})", operands.refuses_tokens, cell,
+                                                       null_tokens->second.empty() ? "NULL" : null_tokens->second);
+      const std::string message = fmt::format(kNullMessageFormat, fmt::arg("name", name), fmt::arg("cell", cell));
+      null_check = fmt::format(kNullCheckFormat,
+                               dialect_.format_if(cell + " IS NULL", operands.refuses_missing, is_refused_token),
+                               dialect_.format_error(message, syntax_.text_type));
     }
-    return format_check(fmt::format("{0} IN ({1}, {2}) OR {3} = {1}", folded_cell, operands.folded_category,
-                                    operands.category_alias, cell_alias),
+    return format_check(dialect_.format_variant_test(folded_cell, cell_alias, operands, type),
                         type == TypeKind::kUndeclared ? "declare its type (--type), or export with --distinct-spellings"
                                                       : "or export with --distinct-spellings",
                         null_check);
   }
 
   [[nodiscard]] std::string format_treatment(std::optional<uint32_t> treatment) const {
-    return treatment ? format_sql_text(policy_.settings.treatment.values[*treatment]) : "CAST(NULL AS VARCHAR)";
+    return treatment ? dialect_.format_text(policy_.settings.treatment.values[*treatment])
+                     : fmt::format("CAST(NULL AS {})", syntax_.text_type);
   }
 
   // A row of an unknown stratum gets NULL, which joins no node, unless the input refuses it.
@@ -280,18 +285,19 @@ class QueryBuilder {
     tree_ = fmt::format("CASE coalesce({}, '')", stratum_alias_);
     std::set<std::string> folded_strata;
     for (const PolicyNode* root : policy_.list_roots()) {
-      tree_ += fmt::format("\n    WHEN {} THEN ", format_sql_text(*root->stratum));
+      tree_ += fmt::format("\n    WHEN {} THEN ", dialect_.format_text(*root->stratum));
       append_subtree(root->stratum, 1);
-      folded_strata.insert(format_sql_text(CategorySpelling(*root->stratum, type).folded_text));
+      folded_strata.insert(dialect_.format_text(CategorySpelling(*root->stratum, type).folded_text));
     }
-    const std::string unknown_stratum = input_.refuses_unknown_strata
-                                            ? fmt::format(kUnknownStratumFormat, fmt::arg("cell", stratum_alias_),
-                                                          fmt::arg("name", format_sql_text(column)))
+    const std::string message = fmt::format(kUnknownStratumMessageFormat, fmt::arg("cell", stratum_alias_),
+                                            fmt::arg("name", dialect_.format_text(column)));
+    const std::string unknown_stratum = input_.refuses_unknown_strata || syntax_.refuses_unknown_strata
+                                            ? dialect_.format_error(message, "INTEGER")
                                             : "NULL";
-    if (checks_spellings_) {
+    if (checks_spellings_ && !syntax_.refuses_unknown_strata) {
       tree_ += fmt::format(
-          kStratumCheckFormat, fmt::arg("cell", stratum_alias_), fmt::arg("name", format_sql_text(column)),
-          fmt::arg("folded_cell", format_sql_folded_spelling(stratum_alias_, type)),
+          kStratumCheckFormat, fmt::arg("cell", stratum_alias_), fmt::arg("name", dialect_.format_text(column)),
+          fmt::arg("folded_cell", dialect_.format_folded_spelling(stratum_alias_, type)),
           fmt::arg("folded_strata", fmt::join(folded_strata, ", ")), fmt::arg("unknown_stratum", unknown_stratum));
     } else {
       tree_ += "\n    ELSE " + unknown_stratum;
@@ -301,7 +307,7 @@ class QueryBuilder {
 
   void append_subtree(const std::optional<std::string>& stratum, uint32_t node_id) {
     const std::optional<PolicySplit>& split = policy_.find_node(node_id, stratum)->split;
-    if (!split || node_id >> kNestedLevelCount != 0) {
+    if (!split || node_id >> syntax_.nested_level_count != 0) {
       tree_ += std::to_string(node_id);
       return;
     }
@@ -310,7 +316,7 @@ class QueryBuilder {
     const std::string line_break = "\n" + std::string(4 + 2 * std::bit_width(node_id), ' ');
     tree_ += "CASE WHEN ";
     if (split->category) {
-      const CategoryOperands operands = format_category_constants(*split, policy_.settings);
+      const SqlCategory operands = format_category_constants(*split, policy_.settings, dialect_);
       tree_ += fmt::format("{} {} {}", format_checked_text(split->feature, operands), tests_right ? "!=" : "=",
                            operands.category);
     } else {
@@ -334,9 +340,9 @@ class QueryBuilder {
                                               : add_conversion(split.feature, ColumnKind::kNumeric) + " <= s.threshold";
       const auto [entry, is_new] = test_indices.emplace(test, test_indices.size());
       if (is_new) tests += fmt::format("\n      WHEN {} THEN {}", entry->second, test);
-      const CategoryOperands operands = format_category_constants(split, policy_.settings);
+      const SqlCategory operands = format_category_constants(split, policy_.settings, dialect_);
       splits.push_back(fmt::format("({}, {}, {}, {}, {}, {}, {}, {}, {})", format_node_key(node), entry->second,
-                                   format_sql_number(split.threshold), split.missing_goes_left, operands.category,
+                                   dialect_.format_number(split.threshold), split.missing_goes_left, operands.category,
                                    operands.folded_category, operands.category_alias, operands.refuses_missing,
                                    operands.refuses_tokens));
     }
@@ -349,7 +355,7 @@ class QueryBuilder {
   }
 
   void add_decision(std::string_view expression, std::string_view column) {
-    decisions_ += fmt::format("    {} AS {},\n", expression, quote_sql_identifier(column));
+    decisions_ += fmt::format("    {} AS {},\n", expression, dialect_.quote_identifier(column));
   }
 
   [[nodiscard]] const LeafAllocation& get_allocation(const PolicyNode& node) const {
@@ -363,7 +369,8 @@ class QueryBuilder {
     leaf_columns_ += ", threshold";
     for (auto& [node, row] : leaf_rows_) {
       const std::optional<double> threshold = get_allocation(*node).threshold;
-      row += ", " + (threshold ? format_sql_number(*threshold) : "CAST(NULL AS DOUBLE)");
+      row += ", " +
+             (threshold ? dialect_.format_number(*threshold) : fmt::format("CAST(NULL AS {})", syntax_.number_type));
     }
     add_decision(
         fmt::format("CASE WHEN l.threshold IS NULL OR r.{} {} l.threshold THEN l.treatment ELSE {} END",
@@ -381,7 +388,7 @@ class QueryBuilder {
     const std::string selection = fmt::format(
         "l.selects_{0} AND coalesce(r.{1} {2} l.threshold_{0}, r.{1} IS NOT NULL)", index,
         add_conversion(settings.score, ColumnKind::kNumeric), settings.select == Selection::kAbove ? ">" : "<=");
-    add_decision(has_strata() ? fmt::format("if(l.id IS NULL, NULL, {})", selection) : selection,
+    add_decision(has_strata() ? dialect_.format_if("l.id IS NULL", "NULL", selection) : selection,
                  get_cutoff_column(settings));
     if (settings.objective == Objective::kUplift) {
       add_decision(fmt::format("CASE WHEN {} THEN l.treatment_{} END", selection, index),
@@ -390,9 +397,10 @@ class QueryBuilder {
   }
 
   void add_cutoff_values(const PolicyCutoff& cutoff, Scope scope) {
-    const std::string values = fmt::format(", {}, {}, {}", cutoff.status == CutoffStatus::kSelected,
-                                           cutoff.threshold ? format_sql_number(*cutoff.threshold) : "NULL",
-                                           format_treatment(cutoff.treatment));
+    const std::string values =
+        fmt::format(", {}, {}, {}", cutoff.status == CutoffStatus::kSelected,
+                    cutoff.threshold ? dialect_.format_number(*cutoff.threshold) : std::string(syntax_.null_number),
+                    format_treatment(cutoff.treatment));
     if (scope == Scope::kLeaf) {
       leaf_rows_.at(policy_.find_node(cutoff.node, cutoff.stratum)) += values;
       return;
@@ -402,6 +410,8 @@ class QueryBuilder {
     }
   }
 
+  const SqlDialect& dialect_;
+  const SqlSyntax& syntax_ = dialect_.syntax;
   const Policy& policy_;
   const SqlInput& input_;
   const SqlSource& source_;
@@ -424,11 +434,12 @@ class QueryBuilder {
 
 }  // namespace
 
-std::string render_policy_sql(const Policy& policy, const SqlInput& input, SqlChecks checks) {
-  const QueryBuilder builder(policy, input, input.sources.front(), checks);
+std::string render_policy_sql(const Policy& policy, const SqlInput& input, SqlChecks checks,
+                              const SqlDialect& dialect) {
+  const QueryBuilder builder(policy, input, input.sources.front(), checks, dialect);
   std::string values = builder.format_values();
   for (const SqlSource& source : input.sources | std::views::drop(1))
-    values += "\n  UNION ALL BY NAME\n" + QueryBuilder(policy, input, source, checks).format_values();
+    values += "\n  UNION ALL BY NAME\n" + QueryBuilder(policy, input, source, checks, dialect).format_values();
   return builder.format_query(values);
 }
 

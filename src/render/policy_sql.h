@@ -3,6 +3,7 @@
 #include <string>
 
 #include "model/policy.h"
+#include "render/sql_dialect.h"
 #include "render/sql_input.h"
 
 namespace exactsplit {
@@ -12,9 +13,9 @@ struct SqlChecks {
   bool checks_matches = true;    // Fail if no row has a category that many training rows had.
 };
 
-// Returns one SELECT statement in DuckDB's dialect, without a semicolon. For each row of `input` that passes the
-// policy's filter, it yields the columns of output_columns.h and then the row's own. Throws kRefused for a name that
-// SQL cannot express or distinguish from another. Thread-safe.
-std::string render_policy_sql(const Policy& policy, const SqlInput& input, SqlChecks checks);
+// Returns one SELECT statement in `dialect`, without a semicolon. For each row of `input` that passes the
+// policy's filter, it yields the columns of output_columns.h and then the row's own. Throws kRefused for what the
+// dialect cannot express, and for names that it may not distinguish. Thread-safe.
+std::string render_policy_sql(const Policy& policy, const SqlInput& input, SqlChecks checks, const SqlDialect& dialect);
 
 }  // namespace exactsplit

@@ -5,16 +5,17 @@
 #include <ranges>
 
 #include "common/error.h"
-#include "render/sql_values.h"
+#include "render/sql_dialect.h"
 
 namespace exactsplit {
 
-SqlInput create_table_input(std::string_view name) {
+SqlInput create_table_input(std::string_view name, const SqlDialect& dialect) {
   std::vector<std::string> parts;
   for (const auto part : std::views::split(name, '.'))
-    parts.push_back(quote_sql_identifier({part.begin(), part.end()}));
+    parts.push_back(dialect.quote_identifier({part.begin(), part.end()}));
   if (parts.empty()) throw_refused("cannot export SQL: the table name is empty");
-  return {.sources = {{.relation = fmt::to_string(fmt::join(parts, "."))}}};
+  return {.sources = {{.relation = fmt::to_string(fmt::join(parts, "."))}},
+          .check = std::string(dialect.syntax.session_check)};
 }
 
 }  // namespace exactsplit

@@ -8,6 +8,8 @@
 // The seam between the rows that an exported query reads and the rules that decide them.
 namespace exactsplit {
 
+class SqlDialect;
+
 // Rows in which each column has one type.
 struct SqlSource {
   std::string relation;  // An operand of FROM.
@@ -23,6 +25,6 @@ struct SqlInput {
 
 // Returns the input that reads the table or view `name`, whose dots separate the catalog, the schema and the table.
 // Throws kRefused for an empty part.
-SqlInput create_table_input(std::string_view name);
+SqlInput create_table_input(std::string_view name, const SqlDialect& dialect);
 
 }  // namespace exactsplit

@@ -189,8 +189,6 @@ std::string format_sql_text(std::string_view text) {
 
 std::string format_sql_number(double value) { return fmt::format("DOUBLE '{}'", format_number(value)); }
 
-std::string format_sql_texts(std::span<const std::string_view> texts) { return format_list(texts, format_sql_text); }
-
 std::string format_sql_shortened_interval(std::string_view text) {
   return fmt::format(R"(regexp_replace({}, '\.0([,)\]])', '\1', 'g'))", text);
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -16,8 +15,6 @@ std::string quote_sql_identifier(std::string_view name);
 // Returns a constant expression with exactly this value.
 std::string format_sql_text(std::string_view text);
 std::string format_sql_number(double value);
-// Returns the elements of an IN list.
-std::string format_sql_texts(std::span<const std::string_view> texts);
 
 // Returns an expression that reads source.`column`, of any supported type, as a job does: as a DOUBLE for kNumeric,
 // and as its category's text, which compares as bytes, for kCategorical. A missing value is NULL.

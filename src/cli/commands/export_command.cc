@@ -19,6 +19,8 @@
 namespace exactsplit {
 namespace {
 
+constexpr std::string_view kDefaultDialect = "duckdb";  // The only one that reads files.
+
 constexpr std::string_view kTableComment =
     R"(-- The query decides the table's values. For Parquet files, export with --input, which reads them as apply does.
 -- In a view, hive_partitioning replaces a file's column by a directory's value, and CSV needs all_varchar=true.
@@ -33,6 +35,7 @@ struct ExportOptions {
   TrainingFilterOptions training_filter;
   InputOptions input;  // Only its paths and types.
   std::string table;
+  std::string dialect{kDefaultDialect};
   std::filesystem::path output_path;
   ClusterOptions cluster;
 
@@ -79,7 +82,7 @@ Job create_apply_job(const ExportOptions& options, const Policy& policy, nlohman
 }
 
 SqlInput create_sql_input(const ExportOptions& options, const Policy& policy, const Job& job) {
-  if (options.input.paths.empty()) return create_table_input(options.table);
+  if (options.input.paths.empty()) return create_table_input(options.table, get_sql_dialect(options.dialect));
   ParquetScanPlan plan = plan_parquet_scan(policy, job);
   for (const std::string& name : plan.omitted_columns) {
     fmt::println(stderr, "warning: the query omits the unused column {}, because DuckDB misreads its decimals",
@@ -94,8 +97,13 @@ void export_sql(const ExportOptions& options) {
   if (options.input.paths.empty() == options.table.empty()) {
     throw_refused(
         "cannot export SQL: expected exactly one of --input PATH, for Parquet files, and --table NAME, for a table or "
-        "view in DuckDB");
+        "view");
   }
+  const SqlDialect& dialect = get_sql_dialect(options.dialect);
+  const bool reads_files = options.dialect == kDefaultDialect;
+  if (!reads_files && options.table.empty())
+    throw_refused("cannot export SQL with --dialect={} and --input: only DuckDB's query reads files; give --table",
+                  options.dialect);
   check_utf8_values("--table", {options.table});
   check_utf8_values("--input", options.input.paths);
   nlohmann::json job_input;
@@ -110,10 +118,11 @@ void export_sql(const ExportOptions& options) {
   const Job job = create_apply_job(options, policy, job_input);
   policy.settings = add_job_types(policy.settings, job.settings);
   write_output(options.output_path, fmt::format("-- The decisions of the exactsplit policy {}\n{}{}", digest,
-                                                job_input.is_null() ? kTableComment : "",
+                                                reads_files && job_input.is_null() ? kTableComment : "",
                                                 render_policy_sql(policy, create_sql_input(options, policy, job),
                                                                   {.checks_spellings = !options.has_distinct_spellings,
-                                                                   .checks_matches = !options.allows_drift})));
+                                                                   .checks_matches = !options.allows_drift},
+                                                                  dialect)));
 }
 
 void export_bundle(const ExportOptions& options) {
@@ -147,13 +156,14 @@ void export_policy(const ExportOptions& options) {
 
 void add_export_command(CommandLine parent) {
   const auto options = std::make_shared<ExportOptions>();
-  CommandLine command =
-      parent.add_command("export", "Write a policy as SQL, or its job as a bundle for `verify`",
-                         "export policy.json --sql --input applicants/ --output policy.sql\n"
-                         "  exactsplit export policy.json --sql --table applicants --output policy.sql\n"
-                         "  exactsplit export policy.json --bundle --output policy.bundle");
+  CommandLine command = parent.add_command(
+      "export", "Write a policy as SQL, or its job as a bundle for `verify`",
+      "export policy.json --sql --input applicants/ --output policy.sql\n"
+      "  exactsplit export policy.json --sql --dialect spark --table applicants --output policy.sql\n"
+      "  exactsplit export policy.json --bundle --output policy.bundle");
   command.add_option("SOURCE", options->source, "Policy file or job id", Presence::kRequired);
-  command.add_flag("--sql", options->exports_sql, "Write a DuckDB query that yields each row's decisions");
+  command.add_flag("--sql", options->exports_sql, "Write a query that yields each row's decisions");
+  command.add_option("--dialect", options->dialect, "With --sql: duckdb (the default), postgresql or spark");
   command.add_flag("--bundle", options->exports_bundle,
                    "Write the job, manifest, inventory, policy and run report from the store as one file");
   command.add_repeated_option("--input", options->input.paths,
