@@ -21,6 +21,7 @@ from .jobs import get_settings
 Frame: TypeAlias = pd.DataFrame | pa.Table
 
 FILE_ROW_COUNT = 250_000
+MAX_FILE_CELL_COUNT = 2**25  # One thread writes a file, so a wide table gets shorter ones.
 
 
 def is_frame(data: object) -> bool:
@@ -91,10 +92,11 @@ def convert_other_columns(data: Frame, column_names: Collection[str]) -> dict[st
 def write_columns(columns: dict[str, Column], directory: Path) -> None:
     """Creates `directory`, and writes its files in parallel. A file's name has the index of its first row."""
     table = pa.table(columns)
+    file_row_count = min(FILE_ROW_COUNT, MAX_FILE_CELL_COUNT // max(table.num_columns, 1))
     text_names = [name for name, values in columns.items() if values.type in (pa.string(), pa.large_string())]
 
     def write_file(first_row: int) -> None:
-        rows, path = table.slice(first_row, FILE_ROW_COUNT), directory / f"from-row-{first_row:012}.parquet"
+        rows, path = table.slice(first_row, file_row_count), directory / f"from-row-{first_row:012}.parquet"
         # The program refuses files with the same bytes, which equal slices would have.
         rows = rows.replace_schema_metadata({"first_row": str(first_row)})
         pyarrow.parquet.write_table(rows, path, compression=None, use_dictionary=text_names, write_statistics=False)
@@ -102,7 +104,7 @@ def write_columns(columns: dict[str, Column], directory: Path) -> None:
     directory.mkdir()
     try:
         with ThreadPoolExecutor(pa.cpu_count()) as executor:
-            list(executor.map(write_file, range(0, max(table.num_rows, 1), FILE_ROW_COUNT)))
+            list(executor.map(write_file, range(0, max(table.num_rows, 1), file_row_count)))
     except pa.ArrowException as error:
         raise RefusedError(f"cannot convert the DataFrame to Parquet: {error}") from error
 

@@ -298,3 +298,17 @@ def test_sql_filter_distinguishes_plus_sign_from_space(cluster, tmp_path, operat
     job = create_job(input={"filter": [{"column": "term", "op": operator, "value": "10 years"}]})
     table = create_table(term=["10 years", "10+years", "other"] * 400)
     assert assert_counts_reproduced(cluster, write_job(tmp_path, job, [table]))["row_count"] == expected_row_count
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--dialect=mysql", "--table=rows"], '--dialect="mysql", expected duckdb, postgresql or spark'),
+        (["--dialect=spark", "--input=data"], "--dialect=spark and --input"),
+    ],
+)
+def test_export_refuses_unknown_dialect_and_files_outside_duckdb(cluster, tmp_path, options, message):
+    (tmp_path / "policy.json").write_text(
+        cluster.compute_policy(write_job(tmp_path, create_job(), [create_table()]), 1)
+    )
+    assert message in run_command("export", "policy.json", "--sql", *options, cwd=tmp_path, exit_code=2).stderr
