@@ -9,6 +9,7 @@
 #include "input/cells/date_text.h"
 #include "input/cells/value_text.h"
 #include "jobs/apply/apply_program.h"
+#include "jobs/checks/evaluation_balance.h"
 #include "jobs/diff/diff_program.h"
 #include "jobs/evaluate/evaluate_program.h"
 #include "jobs/freeze/freeze_program.h"
@@ -47,10 +48,10 @@ std::unique_ptr<JobProgram> create_freeze_program(const JobContext& context) {
 // An evaluation has several estimates for each pair of counts in the policy.
 constexpr uint64_t kEvaluationCopyCount = 12;
 
-bool uses_no_filtered_rows(const nlohmann::json& /*parameters*/) { return false; }
+bool uses_no_filtered_rows(const nlohmann::json& /*parameters*/, const Job& /*job*/) { return false; }
 
-bool has_value_parameter(const nlohmann::json& parameters) {
-  return parameters.contains("value") && parameters.at("value") == true;
+bool may_diff_link_training_rows(const nlohmann::json& parameters, const Job& job) {
+  return parameters.contains("value") && parameters.at("value") == true && may_link_training_rows(parameters, job);
 }
 
 constexpr std::array kProgramKinds = {
@@ -78,13 +79,16 @@ constexpr std::array kProgramKinds = {
                  .uses_filtered_rows = uses_no_filtered_rows}},
     ProgramKind{"describe", validate_describe_request, create_describe_program},
     ProgramKind{"profile", validate_profile_request, create_profile_program, {.accepts_sums = true}},
-    ProgramKind{
-        "evaluate", validate_evaluate_request, create_evaluate_program, {.parameter_copy_count = kEvaluationCopyCount}},
+    ProgramKind{"evaluate",
+                validate_evaluate_request,
+                create_evaluate_program,
+                {.parameter_copy_count = kEvaluationCopyCount, .uses_filtered_rows = may_link_training_rows}},
     ProgramKind{"apply",
                 validate_apply_request,
                 create_apply_program,
                 {.writes_output = true, .uses_filtered_rows = uses_no_filtered_rows}},
-    ProgramKind{"diff", validate_diff_request, create_diff_program, {.uses_filtered_rows = has_value_parameter}},
+    ProgramKind{
+        "diff", validate_diff_request, create_diff_program, {.uses_filtered_rows = may_diff_link_training_rows}},
 };
 
 const ProgramKind& get_program_kind(const std::string& name) {

@@ -51,15 +51,6 @@ Payoffs parse_policy_payoffs(const JsonField& field, size_t treatment_count) {
 }
 
 // A policy prints numbers as strings, so the key of the operand gives its type. That of `in` is an array.
-Json convert_condition_to_json(const FilterCondition& condition) {
-  Json operands;
-  for (const FilterCondition& comparison : condition.list_comparisons())
-    operands.push_back(condition.is_numeric ? comparison.format_operand() : comparison.text);
-  return {{"column", condition.column},
-          {"op", get_name(condition.comparison)},
-          {condition.is_numeric ? "number" : "text", condition.comparison == Comparison::kIn ? operands : operands[0]}};
-}
-
 void read_policy_operand(const JsonField& field, FilterCondition& condition) {
   if (!condition.is_numeric) {
     condition.text = field.get_string();
@@ -149,6 +140,15 @@ Settings parse_job_settings(const JsonField& job) {
   if (const auto field = job.find_member("missing_values")) read_missing_values(*field, settings);
   check_sum_settings(job, settings);
   return settings;
+}
+
+nlohmann::json convert_condition_to_json(const FilterCondition& condition) {
+  Json operands;
+  for (const FilterCondition& comparison : condition.list_comparisons())
+    operands.push_back(condition.is_numeric ? comparison.format_operand() : comparison.text);
+  return {{"column", condition.column},
+          {"op", get_name(condition.comparison)},
+          {condition.is_numeric ? "number" : "text", condition.comparison == Comparison::kIn ? operands : operands[0]}};
 }
 
 nlohmann::json convert_condition_to_job_json(const FilterCondition& condition) {

@@ -16,6 +16,8 @@ nlohmann::json convert_settings_to_json(const Settings& settings);
 // The inverse of convert_settings_to_json. Throws kRefused with the JSON path.
 Settings parse_policy_settings(const JsonField& field, uint32_t format);
 
+// Returns an element of a policy's settings.filter.
+nlohmann::json convert_condition_to_json(const FilterCondition& condition);
 // Returns an element of a job's input.filter.
 nlohmann::json convert_condition_to_job_json(const FilterCondition& condition);
 

@@ -138,7 +138,7 @@ CacheKey create_class_key(const JobContext& context, const RowIdentity& identity
 }
 
 bool uses_filtered_rows(const JobContext& context) {
-  return get_program_traits(context.kind).uses_filtered_rows(context.parameters);
+  return get_program_traits(context.kind).uses_filtered_rows(context.parameters, *context.job);
 }
 
 void record_filtered_rows(const JobContext& context, RowRange shard, const RowClasses& classes) {

@@ -6,6 +6,8 @@
 
 namespace exactsplit {
 
+struct Job;
+
 // The record, the contexts and the parser each hold a job's parameters, which include the policy of an analysis job.
 inline constexpr uint64_t kDefaultParameterCopyCount = 5;
 
@@ -20,8 +22,10 @@ struct ProgramTraits {
   bool accepts_sums = false;   // An outcome, a weight_column or a propensity_column.
   uint64_t parameter_copy_count = kDefaultParameterCopyCount;
   // Returns whether the job also uses the cells of filtered rows, and so must prune no file or row group. An evaluation
-  // looks for its customers among the training rows, and a profile describes whole columns.
-  bool (*uses_filtered_rows)(const nlohmann::json& parameters) = [](const nlohmann::json&) { return true; };
+  // may look for its customers among the training rows, and a profile describes whole columns.
+  bool (*uses_filtered_rows)(const nlohmann::json& parameters, const Job& job) = [](const nlohmann::json&, const Job&) {
+    return true;
+  };
 };
 
 // Returns the default traits for an unknown `kind`, which validate_request refuses.

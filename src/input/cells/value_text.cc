@@ -16,6 +16,9 @@ namespace {
 constexpr double kMissing = std::numeric_limits<double>::quiet_NaN();
 
 [[gnu::noinline]] bool parse_keyword(std::string_view text, double& number) {
+  constexpr size_t kMaxKeywordBytes = std::ranges::max(kMissingNumberTexts, {}, &std::string_view::size).size();
+  number = kMissing;
+  if (text.size() > kMaxKeywordBytes) return false;
   std::string keyword(text);
   for (char& character : keyword) character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
   const bool is_boolean = keyword == "true" || keyword == "false";

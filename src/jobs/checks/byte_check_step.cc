@@ -5,7 +5,7 @@
 #include "input/dataset.h"
 #include "jobs/checks/byte_groupings.h"
 #include "model/job.h"
-#include "shard/row_classes.h"
+#include "step/known_results.h"
 
 namespace exactsplit {
 namespace {
@@ -43,12 +43,13 @@ class ByteCheckStep final : public Step {
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
     const ByteTile& tile = tiles_[task.tile_index];
-    const std::vector<uint16_t> counter_indices = list_counter_indices(shard);
     const std::string& name = scan_.check.column_names[tile.column_index];
-    ByteCountingSink sink(tile.groupings, counter_indices, findings_[tile.column_index].has_large_numbers,
-                          context_.dataset->get_cell_rules(name).type.kind == TypeKind::kText);
-    context_.dataset->read_cells(name, shard, sink, ignore_filtered_rows(context_, shard, shard));
-    const std::span<const uint32_t> counters = sink.finish_counters();
+    ByteCounter counter(tile.groupings, context_.dataset->get_cell_rules(name).type.kind == TypeKind::kText);
+    CellTally tally(counter, {.code_count = static_cast<uint16_t>(scan_.totals.size()),
+                              .max_number_count = SIZE_MAX,
+                              .needs_digits = findings_[tile.column_index].has_large_numbers});
+    tally_shard(context_, name, shard, *scan_.get_row_codes(context_, shard, /*has_training_rows=*/false), tally);
+    const std::span<const uint32_t> counters = counter.get_counters();
     return encode_counters({counters.begin(), counters.end()});
   }
 
@@ -78,23 +79,14 @@ class ByteCheckStep final : public Step {
     return {};
   }
 
+  [[nodiscard]] uint32_t get_column_index(uint32_t tile_index) const { return tiles_[tile_index].column_index; }
+
  private:
   struct ByteTile {
     uint32_t column_index;
     uint32_t first_position;
     ByteGroupings groupings;
   };
-
-  [[nodiscard]] std::vector<uint16_t> list_counter_indices(RowRange shard) const {
-    const auto classes = get_row_classes(context_, shard);
-    const std::vector<uint8_t> stratum_indices = scan_.check.list_stratum_indices(context_, shard);
-    std::vector<uint16_t> indices(classes->size());
-    for (size_t row = 0; row < indices.size(); ++row) {
-      const uint16_t index = (stratum_indices.empty() ? 0 : stratum_indices[row] * class_count_) + (*classes)[row];
-      indices[row] = (*classes)[row] == kFilteredRowClass ? ByteCountingSink::kSkippedRow : index;
-    }
-    return indices;
-  }
 
   const JobContext& context_;
   const ColumnScan& scan_;
@@ -109,7 +101,12 @@ class ByteCheckStep final : public Step {
 std::unique_ptr<Step> create_byte_check_step(const JobContext& context, const ColumnScan& scan,
                                              std::span<const ColumnFindings> findings, ProgressRange progress) {
   if (std::ranges::none_of(findings, &ColumnFindings::checked_byte_count)) return nullptr;
-  return std::make_unique<ByteCheckStep>(context, scan, findings, progress);
+  auto step = std::make_unique<ByteCheckStep>(context, scan, findings, progress);
+  const auto find_result = [&context, &scan, step = step.get()](uint32_t tile_index) {
+    return scan.find_passed_column(context, step->get_column_index(tile_index)) ? std::optional(ResultEntries())
+                                                                                : std::nullopt;
+  };
+  return skip_known_tiles(std::move(step), find_result);
 }
 
 void apply_byte_check_decision(const ResultEntries& decision, std::span<ColumnFindings> findings) {

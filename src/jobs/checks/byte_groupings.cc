@@ -13,7 +13,6 @@
 #include "input/cells/value_text.h"
 #include "jobs/checks/cell_keys.h"
 #include "jobs/checks/column_check_step.h"
-#include "model/text.h"
 #include "scoring/randomization/confounding.h"
 
 namespace exactsplit {
@@ -42,7 +41,7 @@ uint32_t ByteGroupings::get_max_position_count(size_t counter_count) {
 }
 
 template <bool kCountsLastBytes>
-void ByteGroupings::count_text(std::string_view text, size_t counter_index, uint32_t row_count,
+void ByteGroupings::count_text(std::string_view text, std::span<const CodeCount> counts,
                                std::span<uint32_t> counters) const {
   const size_t end_position = std::min<size_t>(positions_.end, text.size());
   if (end_position <= positions_.begin) return;
@@ -53,26 +52,29 @@ void ByteGroupings::count_text(std::string_view text, size_t counter_index, uint
     hash = ((hash ^ hash >> 29) + byte + 1) * 0x9E3779B97F4A7C15;  // Fibonacci hashing.
   };
   std::ranges::for_each(text.substr(0, positions_.begin), hash_byte);
-  for (size_t position = positions_.begin, offset = counter_index; position < end_position;
+  for (size_t position = positions_.begin, offset = 0; position < end_position;
        ++position, offset += position_stride_) {
     const auto first_byte = static_cast<uint8_t>(text[position]);
+    const auto last_byte = static_cast<uint8_t>(text[text.size() - 1 - position]);
     hash_byte(first_byte);
-    uint32_t* groups = &counters[offset];
-    groups[(first_byte & byte_mask) * counter_count_] += row_count;
-    if constexpr (kCountsLastBytes) {
-      const auto last_byte = static_cast<uint8_t>(text[text.size() - 1 - position]);
-      groups[(byte_group_count_ + (last_byte & byte_mask)) * counter_count_] += row_count;
+    uint32_t* const first_group = &counters[offset + (first_byte & byte_mask) * counter_count_];
+    uint32_t* const last_group = &counters[offset + (byte_group_count_ + (last_byte & byte_mask)) * counter_count_];
+    uint32_t* const prefix_group = &counters[offset + (2 * byte_group_count_ + (hash >> hash_shift)) * counter_count_];
+    for (const auto [code, row_count] : counts) {
+      first_group[code] += row_count;
+      if constexpr (kCountsLastBytes) last_group[code] += row_count;
+      prefix_group[code] += row_count;
     }
-    groups[(2 * byte_group_count_ + (hash >> hash_shift)) * counter_count_] += row_count;
   }
 }
 
-void ByteGroupings::count_range(std::string_view text, size_t counter_index, uint32_t row_count,
+void ByteGroupings::count_range(std::string_view text, std::span<const CodeCount> counts,
                                 std::span<uint32_t> counters) const {
   if (text_edges_.empty()) return;
   const size_t range_index = std::ranges::upper_bound(text_edges_, text, std::less()) - text_edges_.begin();
   const size_t group_index = range_index * range_group_count_ / kCheckedRangeCount;
-  counters[get_range_offset() + group_index * counter_count_ + counter_index] += row_count;
+  for (const auto [code, row_count] : counts)
+    counters[get_range_offset() + group_index * counter_count_ + code] += row_count;
 }
 
 double ByteGroupings::compute_max_excess(std::span<const uint64_t> counters, size_t counter_index, CountSpan totals,
@@ -99,36 +101,19 @@ double ByteGroupings::compute_max_excess(std::span<const uint64_t> counters, siz
   return max_excess;
 }
 
-ByteCountingSink::ByteCountingSink(const ByteGroupings& groupings, std::span<const uint16_t> counter_indices,
-                                   bool has_large_numbers, bool is_declared_text)
-    : groupings_(groupings),
-      counter_indices_(counter_indices),
-      has_large_numbers_(has_large_numbers),
-      is_declared_text_(is_declared_text),
-      counters_(groupings.get_size()) {}
-
-template <typename Cell>
-void ByteCountingSink::visit_cells(std::span<const Cell> cells, const auto& count_cell) {
-  for (size_t row = 0; row < cells.size(); ++row) {
-    if (counter_indices_[row] != kSkippedRow) count_cell(cells[row], counter_indices_[row]);
-  }
-  counter_indices_ = counter_indices_.subspan(cells.size());
-}
-
-void ByteCountingSink::count_number(double number, size_t counter_index, uint32_t row_count) {
+void ByteCounter::add_number(double number, std::span<const CodeCount> counts) {
   if (std::abs(number) >= kMinRoundedInteger) {
-    groupings_.count_text(fmt::format("{:.0f}", number), counter_index, row_count, counters_);
+    groupings_.count_text(fmt::format("{:.0f}", number), counts, counters_);
   } else if (number == std::trunc(number)) {
     const fmt::format_int digits(static_cast<int64_t>(number));
-    groupings_.count_text({digits.data(), digits.size()}, counter_index, row_count, counters_);
+    groupings_.count_text({digits.data(), digits.size()}, counts, counters_);
   } else if (!std::isnan(number)) {
     std::array<char, kMaxCheckedByteCount> digits;
-    groupings_.count_text({digits.data(), std::to_chars(digits.begin(), digits.end(), number).ptr}, counter_index,
-                          row_count, counters_);
+    groupings_.count_text({digits.data(), std::to_chars(digits.begin(), digits.end(), number).ptr}, counts, counters_);
   }
 }
 
-void ByteCountingSink::count_time(Timestamp time, size_t counter_index, uint32_t row_count) {
+void ByteCounter::count_time(Timestamp time, std::span<const CodeCount> counts) {
   const std::chrono::sys_time<std::chrono::hours> hour{std::chrono::hours(count_whole_hours(time))};
   const auto day = std::chrono::floor<std::chrono::days>(hour);
   const std::chrono::year_month_day date(day);
@@ -150,71 +135,21 @@ void ByteCountingSink::count_time(Timestamp time, size_t counter_index, uint32_t
   if (nanoseconds != 0) append_digits(seconds / 60 * 100 + seconds % 60, 4);
   if (const uint32_t fraction = nanoseconds % kNanosecondsPerSecond; fraction != 0) append_digits(fraction, 9);
   // Each field has a fixed position, so the bytes from the end reveal nothing more.
-  groupings_.count_text</*kCountsLastBytes=*/false>({spelling.data(), end}, counter_index, row_count, counters_);
+  groupings_.count_text</*kCountsLastBytes=*/false>({spelling.data(), end}, counts, counters_);
 }
 
 // A CSV block may yield "007" as a number or as a text, which must not group the rows by their blocks.
-void ByteCountingSink::count_text(std::string_view text, size_t counter_index, uint32_t row_count) {
-  text = trim_text(text);
+void ByteCounter::add_text(std::string_view text, char decimal_separator, std::span<const CodeCount> counts) {
   if (text.empty()) return;
   if (!is_declared_text_) {
-    if (const std::optional<double> number = parse_number(text, decimal_separator_)) {
-      if (std::abs(*number) >= kMinRoundedInteger)
-        return groupings_.count_text(text, counter_index, row_count, counters_);
-      return count_number(*number, counter_index, row_count);
+    if (const std::optional<double> number = parse_number(text, decimal_separator)) {
+      if (std::abs(*number) >= kMinRoundedInteger) return groupings_.count_text(text, counts, counters_);
+      return add_number(*number, counts);
     }
-    if (const std::optional<Timestamp> time = parse_timestamp(text)) return count_time(*time, counter_index, row_count);
+    if (const std::optional<Timestamp> time = parse_timestamp(text)) return count_time(*time, counts);
   }
-  groupings_.count_text(text, counter_index, row_count, counters_);
-  groupings_.count_range(text, counter_index, row_count, counters_);
-}
-
-void ByteCountingSink::append_timestamps(std::span<const std::optional<Timestamp>> values) {
-  visit_cells(values, [this](const std::optional<Timestamp>& time, size_t counter_index) {
-    if (time) count_time(*time, counter_index);
-  });
-}
-
-void ByteCountingSink::append_numbers(NumericBatch values) {
-  const auto append_batch = [this](auto numbers) {
-    visit_cells(numbers, [this](double number, size_t counter_index) { count_number(number, counter_index); });
-  };
-  std::visit(append_batch, values);
-}
-
-void ByteCountingSink::set_dictionary(std::span<const std::string_view> texts, char decimal_separator) {
-  constexpr size_t kMaxPendingCount = size_t{1} << 16;
-  constexpr size_t kMaxPendingTextBytes = 256;
-  flush_dictionary();
-  dictionary_ = texts;
-  decimal_separator_ = decimal_separator;
-  const size_t pending_count = texts.size() * groupings_.get_counter_count();
-  if (pending_count > std::min(kMaxPendingCount, counter_indices_.size()) ||
-      std::ranges::any_of(texts, [](std::string_view text) { return text.size() > kMaxPendingTextBytes; }))
-    return;
-  pending_texts_.assign(texts.begin(), texts.end());
-  pending_counts_.resize(pending_count);
-}
-
-void ByteCountingSink::append_indices(std::span<const uint32_t> indices) {
-  visit_cells(indices, [this](uint32_t index, size_t counter_index) {
-    if (pending_counts_.empty()) return count_text(dictionary_[index], counter_index);
-    ++pending_counts_[index * groupings_.get_counter_count() + counter_index];
-  });
-}
-
-void ByteCountingSink::flush_dictionary() {
-  const size_t counter_count = groupings_.get_counter_count();
-  for (size_t index = 0; index < pending_counts_.size(); ++index) {
-    if (pending_counts_[index] > 0)
-      count_text(pending_texts_[index / counter_count], index % counter_count, pending_counts_[index]);
-  }
-  pending_counts_.clear();
-}
-
-std::span<const uint32_t> ByteCountingSink::finish_counters() {
-  flush_dictionary();
-  return counters_;
+  groupings_.count_text(text, counts, counters_);
+  groupings_.count_range(text, counts, counters_);
 }
 
 }  // namespace exactsplit

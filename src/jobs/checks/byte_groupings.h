@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/range_set.h"
-#include "input/cells/column_sink.h"
+#include "jobs/checks/cell_tally.h"
 #include "scoring/class_counts.h"
 
 // Groupings of a column's rows by the bytes of their cells. They reveal an allocation that changes along an identifier
@@ -31,14 +31,13 @@ class ByteGroupings {
   // Returns the greatest number of positions whose counters a task may hold.
   static uint32_t get_max_position_count(size_t counter_count);
 
-  [[nodiscard]] size_t get_counter_count() const { return counter_count_; }
   [[nodiscard]] size_t get_size() const { return get_range_offset() + range_group_count_ * counter_count_; }
 
-  // Adds `row_count` to one counter of each group of `text`. `counters` has get_size() elements.
+  // Adds `counts`, whose codes are counter indices, to each group of `text`. `counters` has get_size() elements.
   template <bool kCountsLastBytes = true>
-  void count_text(std::string_view text, size_t counter_index, uint32_t row_count, std::span<uint32_t> counters) const;
+  void count_text(std::string_view text, std::span<const CodeCount> counts, std::span<uint32_t> counters) const;
   // The same for its range.
-  void count_range(std::string_view text, size_t counter_index, uint32_t row_count, std::span<uint32_t> counters) const;
+  void count_range(std::string_view text, std::span<const CodeCount> counts, std::span<uint32_t> counters) const;
 
   // Returns the greatest excess of a confounded grouping, or 0. The class counts of one stratum begin at
   // `counter_index`, and `totals` are those of all of its rows. Those whose text ends before a position are one group.
@@ -59,46 +58,24 @@ class ByteGroupings {
 
 // Counts the spellings of one shard's cells. A text is trimmed. A number is spelled by its shortest digits however it
 // is stored, and distinct values have distinct spellings. Not thread-safe.
-class ByteCountingSink final : public ColumnSink {
+class ByteCounter final : public TallyConsumer {
  public:
-  // `counter_indices` has each row's counter, or kSkippedRow. `has_large_numbers`: whether a number may be at least
-  // kMinRoundedInteger in magnitude. If `is_declared_text`, no text is a number or a time. The references must outlive
-  // the sink.
-  ByteCountingSink(const ByteGroupings& groupings, std::span<const uint16_t> counter_indices, bool has_large_numbers,
-                   bool is_declared_text = false);
+  // If `is_declared_text`, no text is a number or a time. `groupings` must outlive the counter.
+  ByteCounter(const ByteGroupings& groupings, bool is_declared_text)
+      : groupings_(groupings), is_declared_text_(is_declared_text), counters_(groupings.get_size()) {}
 
-  static constexpr uint16_t kSkippedRow = UINT16_MAX;
+  void add_number(double number, std::span<const CodeCount> counts) override;
+  void add_text(std::string_view text, char decimal_separator, std::span<const CodeCount> counts) override;
+  void add_time(Timestamp time, uint16_t code) override { count_time(time, {{{code, 1}}}); }
 
-  [[nodiscard]] bool is_numeric() const override { return !has_large_numbers_; }
-  [[nodiscard]] bool needs_decimal_texts() const override { return has_large_numbers_; }
-  [[nodiscard]] bool accepts_timestamps() const override { return true; }
-  void append_timestamps(std::span<const std::optional<Timestamp>> values) override;
-  void append_numbers(NumericBatch values) override;
-  void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override;
-  void append_indices(std::span<const uint32_t> indices) override;
-
-  // Call it after the last cell.
-  [[nodiscard]] std::span<const uint32_t> finish_counters();
+  [[nodiscard]] std::span<const uint32_t> get_counters() const { return counters_; }
 
  private:
-  // Calls `count_cell` with each of `cells` whose row is not skipped, and its counter index.
-  template <typename Cell>
-  void visit_cells(std::span<const Cell> cells, const auto& count_cell);
-  void count_number(double number, size_t counter_index, uint32_t row_count = 1);
-  void count_time(Timestamp time, size_t counter_index, uint32_t row_count = 1);
-  void count_text(std::string_view text, size_t counter_index, uint32_t row_count = 1);
-  void flush_dictionary();
+  void count_time(Timestamp time, std::span<const CodeCount> counts);
 
   const ByteGroupings& groupings_;
-  std::span<const uint16_t> counter_indices_;  // Of the rows that are still to be appended.
-  bool has_large_numbers_;
   bool is_declared_text_;
   std::vector<uint32_t> counters_;
-  std::span<const std::string_view> dictionary_;
-  char decimal_separator_ = '.';
-  // If the dictionary is small: a copy, and the rows by entry and counter index that counters_ still lacks.
-  std::vector<std::string> pending_texts_;
-  std::vector<uint32_t> pending_counts_;
 };
 
 }  // namespace exactsplit

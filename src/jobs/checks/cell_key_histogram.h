@@ -35,6 +35,9 @@ class CellKeyHistogram {
     return insert_bin(key);
   }
 
+  // Increments the counter with counter_indices[i] in the bin of keys[i].
+  void count_keys(std::span<const CellKey> keys, const uint16_t* counter_indices);
+
   // Returns the bins in the order of their keys.
   std::vector<KeyBin> list_bins();
 

@@ -26,50 +26,63 @@ constexpr CellKey create_key(CellKind kind, uint64_t payload) {
   return static_cast<uint64_t>(kind) << kCellKindShift | payload;
 }
 
-CellKey convert_number(double number) {
-  const auto bits = std::bit_cast<uint64_t>(number);
-  const uint64_t ordered_bits = bits ^ (static_cast<uint64_t>(static_cast<int64_t>(bits) >> 63) | kSignBit);
-  return std::isnan(number) ? kMissingKey : create_key(CellKind::kNumber, ordered_bits >> 2);
-}
-
 template <typename Integer>
 int64_t count_hours(Integer nanoseconds) {
   constexpr int64_t kNanosecondsPerHour = 3'600'000'000'000;
   return nanoseconds / kNanosecondsPerHour - (nanoseconds % kNanosecondsPerHour < 0);
 }
 
-CellKey convert_time(Timestamp time) {
-  const uint64_t hours = count_whole_hours(time) + kDayOffset * kHoursPerDay;
-  return create_key(CellKind::kTime, hours / kHoursPerDay << kHourBitCount | hours % kHoursPerDay);
-}
-
 uint64_t compute_crc32(std::string_view text) {
   return crc32_z(0, reinterpret_cast<const Bytef*>(text.data()), text.size());
 }
 
-CellKey convert_text(std::string_view text, char decimal_separator) {
-  if (const std::optional<double> number = parse_number(text, decimal_separator)) return convert_number(*number);
-  if (const std::optional<Timestamp> time = parse_timestamp(text)) return convert_time(*time);
+}  // namespace
+
+CellKey get_number_key(double number) {
+  const auto bits = std::bit_cast<uint64_t>(number);
+  const uint64_t ordered_bits = bits ^ (static_cast<uint64_t>(static_cast<int64_t>(bits) >> 63) | kSignBit);
+  return std::isnan(number) ? kMissingKey : create_key(CellKind::kNumber, ordered_bits >> 2);
+}
+
+CellKey get_time_key(Timestamp time) {
+  const uint64_t hours = count_whole_hours(time) + kDayOffset * kHoursPerDay;
+  return create_key(CellKind::kTime, hours / kHoursPerDay << kHourBitCount | hours % kHoursPerDay);
+}
+
+CellKey get_text_key(std::string_view text) {
+  if (const std::optional<Timestamp> time = parse_timestamp(text)) return get_time_key(*time);
   // Timestamps in other notations, such as "07/01/2023 14:30", then share the higher bits with those of their day.
   constexpr size_t kDateBytes = 10;
   return create_key(CellKind::kText, compute_crc32(text.substr(0, kDateBytes)) >> 2 << 32 | compute_crc32(text));
 }
 
+namespace {
+
+// Passes on convert_key of each cell's key, which it computes once for each text of a dictionary.
+template <typename Conversion>
 class CellKeySink final : public ColumnSink {
  public:
-  CellKeySink(const CellKeyConsumer& consume, NumericConsumer consume_numbers)
-      : consume_(consume), consume_numbers_(std::move(consume_numbers)) {}
+  using Result = std::invoke_result_t<Conversion, CellKey>;
+  using Consumer = std::function<void(uint64_t offset, std::span<const Result> results)>;
+
+  CellKeySink(Conversion convert_key, Consumer consume, NumericConsumer consume_numbers)
+      : convert_key_(std::move(convert_key)),
+        consume_(std::move(consume)),
+        consume_numbers_(std::move(consume_numbers)) {}
 
   [[nodiscard]] bool is_numeric() const override { return true; }
   [[nodiscard]] bool accepts_timestamps() const override { return true; }
 
   void append_timestamps(std::span<const std::optional<Timestamp>> values) override {
-    append_cells(values, [](const std::optional<Timestamp>& time) { return time ? convert_time(*time) : kMissingKey; });
+    append_cells(values, [this](const std::optional<Timestamp>& time) {
+      return convert_key_(time ? get_time_key(*time) : kMissingKey);
+    });
   }
 
   void append_numbers(NumericBatch values) override {
     const auto append_batch = [this](auto numbers) {
-      if (!consume_numbers_) return append_cells(numbers, [](double number) { return convert_number(number); });
+      if (!consume_numbers_)
+        return append_cells(numbers, [this](double number) { return convert_key_(get_number_key(number)); });
       for (size_t offset = 0; offset < numbers.size(); offset += kMaxBatchRows) {
         consume_numbers_(row_offset_ + offset,
                          numbers.subspan(offset, std::min(kMaxBatchRows, numbers.size() - offset)));
@@ -82,36 +95,40 @@ class CellKeySink final : public ColumnSink {
   void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override {
     dictionary_ = texts;
     decimal_separator_ = decimal_separator;
-    dictionary_keys_.assign(texts.size(), std::nullopt);
+    dictionary_results_.assign(texts.size(), std::nullopt);
   }
 
   void append_indices(std::span<const uint32_t> indices) override {
     append_cells(indices, [this](uint32_t index) {
-      std::optional<CellKey>& key = dictionary_keys_[index];
-      if (!key) key = convert_text(trim_text(dictionary_[index]), decimal_separator_);
-      return *key;
+      std::optional<Result>& result = dictionary_results_[index];
+      if (!result) [[unlikely]] {
+        const std::optional<double> number = parse_number(dictionary_[index], decimal_separator_);
+        result = convert_key_(number ? get_number_key(*number) : get_text_key(trim_text(dictionary_[index])));
+      }
+      return *result;
     });
   }
 
  private:
-  template <typename Cell, typename Conversion>
-  void append_cells(std::span<const Cell> cells, Conversion convert_cell) {
+  template <typename Cell>
+  void append_cells(std::span<const Cell> cells, const auto& convert_cell) {
     while (!cells.empty()) {
-      const size_t row_count = std::min(cells.size(), keys_.size());
-      std::ranges::transform(cells.first(row_count), keys_.begin(), convert_cell);
-      consume_(row_offset_, std::span(keys_).first(row_count));
+      const size_t row_count = std::min(cells.size(), results_.size());
+      std::ranges::transform(cells.first(row_count), results_.begin(), convert_cell);
+      consume_(row_offset_, std::span(results_).first(row_count));
       row_offset_ += row_count;
       cells = cells.subspan(row_count);
     }
   }
 
-  const CellKeyConsumer& consume_;
+  Conversion convert_key_;
+  Consumer consume_;
   NumericConsumer consume_numbers_;
   uint64_t row_offset_ = 0;
-  std::array<CellKey, kMaxCellKeyBatchRows> keys_{};
+  std::array<Result, kMaxCellKeyBatchRows> results_{};
   std::span<const std::string_view> dictionary_;
   char decimal_separator_ = '.';
-  std::vector<std::optional<CellKey>> dictionary_keys_;
+  std::vector<std::optional<Result>> dictionary_results_;
 };
 
 }  // namespace
@@ -136,14 +153,19 @@ std::string format_cell_key(CellKey key) {
 }
 
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
-                    const RowPredicate& is_ignored, const CellKeyConsumer& consume,
-                    const NumericConsumer& consume_numbers) {
-  CellKeySink sink(consume, consume_numbers);
+                    const RowPredicate& is_ignored, const CellKeyConsumer& consume) {
+  CellKeySink sink([](CellKey key) { return key; }, consume, {});
   dataset.read_cells(column_name, rows, sink, is_ignored);
 }
 
-std::unique_ptr<ColumnSink> create_cell_key_sink(const CellKeyConsumer& consume) {
-  return std::make_unique<CellKeySink>(consume, NumericConsumer());
+void read_cell_groups(const Dataset& dataset, const std::string& column_name, RowRange rows,
+                      const RowPredicate& is_ignored, const std::function<uint16_t(CellKey)>& find_group,
+                      std::span<uint16_t> groups, const NumericConsumer& consume_numbers) {
+  const auto store_groups = [groups](uint64_t offset, std::span<const uint16_t> batch) {
+    std::ranges::copy(batch, &groups[offset]);
+  };
+  CellKeySink sink(find_group, store_groups, consume_numbers);
+  dataset.read_cells(column_name, rows, sink, is_ignored);
 }
 
 }  // namespace exactsplit

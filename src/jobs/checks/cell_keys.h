@@ -2,16 +2,15 @@
 
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "common/range_set.h"
 #include "input/cells/column_values.h"
 
 namespace exactsplit {
 
-class ColumnSink;
 class Dataset;
 
 // A cell of any type as an integer, whose highest two bits are its CellKind. Numbers and times keep their order.
@@ -28,6 +27,11 @@ inline constexpr size_t kMaxCellKeyBatchRows = 1024;
 
 inline CellKind get_cell_kind(CellKey key) { return static_cast<CellKind>(key >> kCellKindShift); }
 
+CellKey get_number_key(double number);
+CellKey get_time_key(Timestamp time);
+// `text` is trimmed, and is no number.
+CellKey get_text_key(std::string_view text);
+
 // Returns the hours since 1970, rounded down.
 int64_t count_whole_hours(Timestamp time);
 
@@ -41,13 +45,14 @@ std::string format_cell_key(CellKey key);
 using CellKeyConsumer = std::function<void(uint64_t offset, std::span<const CellKey> keys)>;
 
 // Passes the keys of `rows` to `consume` in row order. No cell is invalid, so it throws only for unreadable files and
-// columns, as Dataset's reads do. If `consume_numbers` is set, it gets the cells that are stored as numbers instead.
-// Thread-safe.
+// columns, as Dataset's reads do. Thread-safe.
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
-                    const RowPredicate& is_ignored, const CellKeyConsumer& consume,
-                    const NumericConsumer& consume_numbers = {});
+                    const RowPredicate& is_ignored, const CellKeyConsumer& consume);
 
-// Returns a numeric sink that passes the keys of its cells to `consume`, which must outlive it.
-std::unique_ptr<ColumnSink> create_cell_key_sink(const CellKeyConsumer& consume);
+// The same, but writes find_group of each row's key to its element of `groups`. `consume_numbers` gets the cells that
+// are stored as numbers instead.
+void read_cell_groups(const Dataset& dataset, const std::string& column_name, RowRange rows,
+                      const RowPredicate& is_ignored, const std::function<uint16_t(CellKey)>& find_group,
+                      std::span<uint16_t> groups, const NumericConsumer& consume_numbers);
 
 }  // namespace exactsplit

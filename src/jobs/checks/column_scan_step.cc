@@ -3,16 +3,19 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cache/cache.h"
 #include "common/canonical_json.h"
+#include "common/hash.h"
 #include "input/dataset.h"
 #include "jobs/checks/byte_groupings.h"
+#include "jobs/checks/column_summary.h"
 #include "jobs/checks/constant_allocation.h"
 #include "jobs/checks/joint_scorer.h"
-#include "jobs/checks/repetition_sink.h"
 #include "jobs/inspect/repeated_rows.h"
 #include "model/job.h"
 #include "scoring/randomization/confounding.h"
 #include "shard/row_classes.h"
+#include "step/known_results.h"
 
 namespace exactsplit {
 namespace {
@@ -20,23 +23,69 @@ namespace {
 // Plus a column index: the key of its findings.
 constexpr uint64_t kFirstFindingsKey = uint64_t{1} << 32;
 
-// The partial sum of one column.
-struct ColumnSummary {
-  CellKeyHistogram histogram;
-  ColumnRepetition repetition;
+// Beyond this many distinct numbers, counting by value is no faster than scan_numbers.
+constexpr size_t kMaxTalliedNumberCount = 1024;
 
-  Bytes encode_summary() {
-    ByteWriter writer;
-    writer.write_string(histogram.encode_histogram());
-    repetition.encode_repetition(writer);
-    return writer.take_bytes();
+ResultEntries create_entries(uint32_t column_index, ColumnResults results) {
+  return {{column_index, std::move(results.effects)}, {kFirstFindingsKey + column_index, std::move(results.findings)}};
+}
+
+CacheKey get_results_key(const std::string& column_digest) { return {"passed-column/" + column_digest}; }
+
+RowCodeLayout get_code_layout(const JobContext& context, const ColumnScan& scan, bool has_training_rows) {
+  return {static_cast<uint16_t>(context.job->settings.get_class_count()), static_cast<uint16_t>(scan.totals.size()),
+          has_training_rows};
+}
+
+// Sums one column over all shards of a task, so that its samples fill only once.
+class SummaryBuilder final : public PartialBuilder {
+ public:
+  SummaryBuilder(const JobContext& context, const ColumnScan& scan, uint32_t column_index)
+      : context_(context), scan_(scan), column_index_(column_index) {}
+
+  std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) override {
+    const std::string& name = scan_.check.column_names[column_index_];
+    try {
+      read_shard(name, shard);
+    } catch (const Error& error) {
+      if (error.get_kind() != ErrorKind::kRefused || column_index_ < scan_.required_count) throw;
+      throw Error(
+          error.get_kind(),
+          fmt::format("{}; only the checks read column {}, which --exclude skips", error.what(), quote_text(name)),
+          error.get_cause());
+    }
+    return next_shard.empty() ? flush() : std::nullopt;
   }
+
+  std::optional<Bytes> flush() override {
+    return summary_ ? std::optional(std::exchange(summary_, std::nullopt)->encode_summary()) : std::nullopt;
+  }
+
+ private:
+  void read_shard(const std::string& name, RowRange shard) {
+    if (!summary_) summary_ = ColumnSummary{scan_.check.create_histogram(context_)};
+    const RowCodeLayout layout = get_code_layout(context_, scan_, scan_.training_context.has_value());
+    const auto codes = scan_.get_row_codes(context_, shard, layout.has_training_rows);
+    using enum ColumnSummarizer::Cells;
+    for (const ColumnSummarizer::Cells cells : {kAll, kLargeNumbers}) {
+      if (cells == kLargeNumbers && !summary_->forms.has_large_numbers()) return;
+      ColumnSummarizer summarizer(*summary_, layout, cells,
+                                  context_.dataset->get_cell_rules(name).type.kind == TypeKind::kText);
+      CellTally tally(summarizer, {layout.get_skipped_code(), kMaxTalliedNumberCount, cells == kLargeNumbers});
+      tally_shard(context_, name, shard, *codes, tally);
+    }
+  }
+
+  const JobContext& context_;
+  const ColumnScan& scan_;
+  uint32_t column_index_;
+  std::optional<ColumnSummary> summary_;
 };
 
 // Returns whether one of `bins` merges more rows of distinct numbers than a checked range should have. If each large
 // bin had one value, the k-th largest would have at most the rows of the k-th largest hash bucket.
-bool has_crowded_bin(std::span<const KeyBin> bins, const ColumnRepetition& repetition) {
-  auto bucket_counts = repetition.bucket_row_counts;
+bool has_crowded_bin(std::span<const KeyBin> bins, const ColumnSummary& summary) {
+  auto bucket_counts = summary.bucket_row_counts;
   std::vector<uint64_t> bin_counts(bucket_counts.size());
   for (const KeyBin& bin : bins) {
     if (get_cell_kind(bin.first_key) == CellKind::kNumber) bin_counts.push_back(count_rows(bin.counters));
@@ -52,19 +101,18 @@ bool has_crowded_bin(std::span<const KeyBin> bins, const ColumnRepetition& repet
 
 // Returns the byte positions that may reveal more than the value bins of a column do. `sampled_value_count` is a lower
 // bound on its distinct values.
-uint32_t count_checked_bytes(std::span<const KeyBin> bins, bool has_merged_keys, const ColumnRepetition& repetition,
-                             uint64_t sampled_value_count) {
-  const CellForms& forms = repetition.forms;
+uint32_t count_checked_bytes(std::span<const KeyBin> bins, const ColumnSummary& summary, uint64_t sampled_value_count) {
+  const CellForms& forms = summary.forms;
   const auto count_bins = [&](CellKind kind) -> size_t {
     return std::ranges::count(bins, kind, [](const KeyBin& bin) { return get_cell_kind(bin.first_key); });
   };
   const bool has_times = count_bins(CellKind::kTime) > 0;
-  const bool has_merged_values = has_merged_keys || forms.has_large_numbers() ||
+  const bool has_merged_values = summary.histogram.has_merged_keys() || forms.has_large_numbers() ||
                                  sampled_value_count > bins.size() - count_bins(CellKind::kMissing);
   const bool needs_bytes =
       has_times || forms.max_text_bytes > 0
           ? has_merged_values || bins.size() > kCheckedRangeCount
-          : has_merged_values && (forms.integer_count > forms.fraction_count || has_crowded_bin(bins, repetition));
+          : has_merged_values && (forms.integer_count > forms.fraction_count || has_crowded_bin(bins, summary));
   if (!needs_bytes) return 0;
   const uint64_t number_bytes = forms.has_large_numbers() || forms.fraction_count > 0
                                     ? kMaxCheckedByteCount
@@ -78,13 +126,6 @@ Bytes encode_findings(const ColumnFindings& findings) {
   writer.write_string(nlohmann::json(findings).dump());
   for (const std::string& edge : findings.text_edges) writer.write_string(edge);
   return writer.take_bytes();
-}
-
-ColumnFindings decode_findings(ByteView bytes) {
-  ByteReader reader(bytes);
-  ColumnFindings findings = nlohmann::json::parse(reader.read_string());
-  while (!reader.is_at_end()) findings.text_edges.emplace_back(reader.read_string());
-  return findings;
 }
 
 // One tile for each column.
@@ -109,16 +150,11 @@ class ColumnScanStep final : public Step {
   }
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
-    const std::string& name = get_column_name(task.tile_index);
-    try {
-      return summarize_shard(name, shard).encode_summary();
-    } catch (const Error& error) {
-      if (error.get_kind() != ErrorKind::kRefused || column_indices_[task.tile_index] < scan_.required_count) throw;
-      throw Error(
-          error.get_kind(),
-          fmt::format("{}; only the checks read column {}, which --exclude skips", error.what(), quote_text(name)),
-          error.get_cause());
-    }
+    return create_builder(task)->add_shard(shard, {}).value();
+  }
+
+  std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) override {
+    return std::make_unique<SummaryBuilder>(context_, scan_, column_indices_[task.tile_index]);
   }
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
@@ -132,19 +168,21 @@ class ColumnScanStep final : public Step {
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
     ColumnSummary summary = sum_partials(partials);
     const std::vector<KeyBin> bins = summary.histogram.list_bins();
-    const RepetitionStatistics statistics = summary.repetition.evaluated_sample.compute_statistics();
-    ColumnFindings findings = check_repetition(summary.repetition, statistics);
+    const RepetitionStatistics statistics = summary.evaluated_sample.compute_statistics();
+    ColumnFindings findings = check_repetition(summary, statistics);
     check_bins(get_column_name(task.tile_index), bins, findings);
     if (!findings.is_confounded()) {
-      findings.checked_byte_count =
-          count_checked_bytes(bins, summary.histogram.has_merged_keys(), summary.repetition, statistics.value_count);
-      findings.text_edges = summary.repetition.text_sample.list_edges(kCheckedRangeCount);
+      findings.checked_byte_count = count_checked_bytes(bins, summary, statistics.value_count);
+      findings.text_edges = summary.text_sample.list_edges(kCheckedRangeCount);
     }
-    const uint32_t column_index = column_indices_[task.tile_index];
-    TileResult result{.entries = {{kFirstFindingsKey + column_index, encode_findings(findings)}}};
-    if (column_index < scan_.named_count)
-      result.entries[column_index] = summarize_column_effects(scan_.totals, class_count_, bins);
-    return result;
+    return {.entries = create_entries(
+                column_indices_[task.tile_index],
+                {encode_findings(findings), summarize_column_effects(scan_.totals, class_count_, bins)})};
+  }
+
+  [[nodiscard]] std::optional<ResultEntries> find_known_result(uint32_t tile_index) const {
+    const auto results = scan_.find_passed_column(context_, column_indices_[tile_index]);
+    return results ? std::optional(create_entries(column_indices_[tile_index], *results)) : std::nullopt;
   }
 
  private:
@@ -152,50 +190,20 @@ class ColumnScanStep final : public Step {
     return scan_.check.column_names[column_indices_[tile_index]];
   }
 
-  [[nodiscard]] RowClasses list_holdout_classes(RowClasses classes, RowRange shard) const {
-    const auto training_classes = get_row_classes(scan_.training_context.value(), shard);
-    // The last class of 64 treatments becomes kFilteredRowClass, which only loses evidence.
-    std::ranges::transform(classes, *training_classes, classes.begin(), [](uint8_t row_class, uint8_t training_class) {
-      const auto linked_class = static_cast<uint8_t>(training_class + RepetitionSample::kLinkedRowOffset);
-      return training_class == kFilteredRowClass ? row_class : linked_class;
-    });
-    return classes;
-  }
-
-  [[nodiscard]] ColumnSummary summarize_shard(const std::string& column_name, RowRange shard) const {
-    ColumnSummary summary{scan_.check.create_histogram(context_)};
-    const auto classes = get_row_classes(context_, shard);
-    const RowClasses holdout_classes = scan_.training_context ? list_holdout_classes(*classes, shard) : RowClasses();
-    const bool is_declared_text = context_.dataset->get_cell_rules(column_name).type.kind == TypeKind::kText;
-    const auto read_column = [&](ColumnSink* next_sink) {
-      RepetitionSink sink(summary.repetition, *classes, holdout_classes, next_sink, is_declared_text);
-      context_.dataset->read_cells(column_name, shard, sink, ignore_filtered_rows(context_, shard, shard));
-    };
-    const CellKeyConsumer count_keys = scan_.check.create_key_counter(context_, shard, summary.histogram);
-    read_column(create_cell_key_sink(count_keys).get());
-    if (summary.repetition.forms.has_large_numbers()) read_column(nullptr);
-    return summary;
-  }
-
   [[nodiscard]] ColumnSummary sum_partials(std::span<const ByteView> partials) const {
     ColumnSummary summary{scan_.check.create_histogram(context_)};
-    for (const ByteView partial : partials) {
-      ByteReader reader(partial);
-      summary.histogram.add_encoded_histogram(reader.read_string());
-      summary.repetition.add_encoded_repetition(reader);
-    }
+    for (const ByteView partial : partials) summary.add_encoded_summary(partial);
     return summary;
   }
 
-  [[nodiscard]] ColumnFindings check_repetition(const ColumnRepetition& repetition,
+  [[nodiscard]] ColumnFindings check_repetition(const ColumnSummary& summary,
                                                 const RepetitionStatistics& statistics) const {
     const bool has_units = has_correlated_units(statistics, stratum_agreement_);
-    return {
-        .rows_per_unit = has_units ? statistics.get_rows_per_value() : 0,
-        .is_randomization_unit = has_units && has_shared_treatments(statistics, stratum_agreement_.mean),
-        .has_training_units = has_correlated_units(repetition.holdout_sample.compute_statistics(), stratum_agreement_),
-        .has_fractions = repetition.forms.fraction_count > 0,
-        .has_large_numbers = repetition.forms.has_large_numbers()};
+    return {.rows_per_unit = has_units ? statistics.get_rows_per_value() : 0,
+            .is_randomization_unit = has_units && has_shared_treatments(statistics, stratum_agreement_.mean),
+            .has_training_units = has_correlated_units(summary.holdout_sample.compute_statistics(), stratum_agreement_),
+            .has_fractions = summary.forms.fraction_count > 0,
+            .has_large_numbers = summary.forms.has_large_numbers()};
   }
 
   void check_bins(const std::string& column_name, const std::vector<KeyBin>& bins, ColumnFindings& findings) const {
@@ -225,15 +233,80 @@ class ColumnScanStep final : public Step {
 
 }  // namespace
 
-std::unique_ptr<Step> create_column_scan_step(const JobContext& context, const ColumnScan& scan,
-                                              ProgressRange progress) {
-  return scan.check.column_names.empty() ? nullptr : std::make_unique<ColumnScanStep>(context, scan, progress);
+void ColumnScan::identify_rows(const JobContext& context) {
+  ByteWriter writer;
+  writer.write_string(compute_row_class_digest(context));
+  writer.write_string(training_context ? compute_row_class_digest(*training_context) : "");
+  writer.write_string(context.job->settings.treatment.strata.value_or(""));
+  for (const auto& stratum : check.strata) writer.write_string(stratum.value_or(""));
+  rows_digest = compute_sha256(writer.take_bytes());
 }
 
-std::vector<ColumnFindings> read_column_scan_decision(const ResultEntries& decision) {
-  std::vector<ColumnFindings> findings;
+std::string ColumnScan::identify_column(const JobContext& context, size_t column_index) const {
+  return compute_sha256(
+      rows_digest + context.dataset->encode_column_rules(check.column_names[column_index], /*has_categories=*/true));
+}
+
+std::shared_ptr<const std::vector<uint16_t>> ColumnScan::get_row_codes(const JobContext& context, RowRange shard,
+                                                                       bool has_training_rows) const {
+  using Codes = const std::vector<uint16_t>;
+  const CacheKey key{fmt::format("row-codes/{}/{}-{}", has_training_rows, shard.begin, shard.end), CacheScope::kJob};
+  return context.cache->find_or_create_object<Codes>(key, [&] {
+    const RowCodeLayout layout = get_code_layout(context, *this, has_training_rows);
+    const auto classes = get_row_classes(context, shard);
+    const auto training_classes = has_training_rows ? get_row_classes(training_context.value(), shard) : nullptr;
+    const std::vector<uint8_t> stratum_indices = check.list_stratum_indices(context, shard);
+    const auto codes = std::make_shared<std::vector<uint16_t>>(shard.size(), layout.get_skipped_code());
+    for (size_t row = 0; row < codes->size(); ++row) {
+      if ((*classes)[row] != kFilteredRowClass) {
+        (*codes)[row] = (stratum_indices.empty() ? 0 : stratum_indices[row] * layout.class_count) + (*classes)[row];
+      } else if (training_classes && (*training_classes)[row] != kFilteredRowClass) {
+        (*codes)[row] = layout.evaluated_code_count + (*training_classes)[row];
+      }
+    }
+    return SizedObject<Codes>{codes, std::span(*codes).size_bytes()};
+  });
+}
+
+void ColumnScan::keep_passed_column(const JobContext& context, size_t column_index, ColumnResults results) const {
+  context.cache->find_or_create_object<const ColumnResults>(
+      get_results_key(identify_column(context, column_index)), [&] {
+        const uint64_t size_bytes = sizeof(results) + results.findings.size() + results.effects.size();
+        return SizedObject<const ColumnResults>{std::make_shared<ColumnResults>(std::move(results)), size_bytes};
+      });
+}
+
+std::shared_ptr<const ColumnResults> ColumnScan::find_passed_column(const JobContext& context,
+                                                                    size_t column_index) const {
+  return context.cache->find_object<const ColumnResults>(get_results_key(identify_column(context, column_index)));
+}
+
+void tally_shard(const JobContext& context, const std::string& column_name, RowRange shard,
+                 std::span<const uint16_t> codes, CellTally& tally) {
+  tally.set_row_codes(codes);
+  context.dataset->read_cells(column_name, shard, tally, ignore_filtered_rows(context, shard, shard));
+  tally.flush_counts();
+}
+
+std::unique_ptr<Step> create_column_scan_step(const JobContext& context, const ColumnScan& scan,
+                                              ProgressRange progress) {
+  if (scan.check.column_names.empty()) return nullptr;
+  auto step = std::make_unique<ColumnScanStep>(context, scan, progress);
+  KnownResultLookup find_result = std::bind_front(&ColumnScanStep::find_known_result, step.get());
+  return skip_known_tiles(std::move(step), std::move(find_result));
+}
+
+std::vector<ColumnResults> read_column_scan_decision(const ResultEntries& decision) {
+  std::vector<ColumnResults> results;
   for (const auto& [key, entry] : std::ranges::subrange(decision.lower_bound(kFirstFindingsKey), decision.end()))
-    findings.push_back(decode_findings(entry));
+    results.push_back({entry, decision.at(key - kFirstFindingsKey)});
+  return results;
+}
+
+ColumnFindings decode_findings(ByteView bytes) {
+  ByteReader reader(bytes);
+  ColumnFindings findings = nlohmann::json::parse(reader.read_string());
+  while (!reader.is_at_end()) findings.text_edges.emplace_back(reader.read_string());
   return findings;
 }
 

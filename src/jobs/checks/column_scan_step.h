@@ -3,10 +3,17 @@
 #include <memory>
 #include <vector>
 
+#include "jobs/checks/cell_tally.h"
 #include "jobs/checks/column_findings.h"
 #include "step/counter_step.h"
 
 namespace exactsplit {
+
+// What the scan step yields for one column.
+struct ColumnResults {
+  Bytes findings;  // Encoded ColumnFindings.
+  Bytes effects;   // The result of summarize_column_effects.
+};
 
 // The input of the checks that an evaluation applies to each column. No check depends on a column's name.
 struct ColumnScan {
@@ -16,15 +23,36 @@ struct ColumnScan {
   Counters totals;            // The evaluated rows by stratum and class.
   // Set if its filter selects the training rows from the input, and none of the evaluated rows.
   std::optional<JobContext> training_context;
+  std::string rows_digest;  // Set by identify_rows.
+
+  // Call it once the other members are set.
+  void identify_rows(const JobContext& context);
+  // Returns a digest of everything that decides the checks of one column.
+  [[nodiscard]] std::string identify_column(const JobContext& context, size_t column_index) const;
+
+  // Returns each row's code of a RowCodeLayout. `has_training_rows` requires training_context.
+  [[nodiscard]] std::shared_ptr<const std::vector<uint16_t>> get_row_codes(const JobContext& context, RowRange shard,
+                                                                           bool has_training_rows) const;
+
+  // A worker keeps the results of each column that is not confounded, so that later jobs on these rows do not read it.
+  // `results` are those of the scan step, and the column must have passed the byte step too.
+  void keep_passed_column(const JobContext& context, size_t column_index, ColumnResults results) const;
+  [[nodiscard]] std::shared_ptr<const ColumnResults> find_passed_column(const JobContext& context,
+                                                                        size_t column_index) const;
 };
 
+// Appends the column's cells in `shard`, whose rows have the `codes`, to `tally`. Throws as Dataset's reads do.
+void tally_shard(const JobContext& context, const std::string& column_name, RowRange shard,
+                 std::span<const uint16_t> codes, CellTally& tally);
+
 // Returns the step that reads each column once, or null if there is none. It checks the column's value bins for
-// confounding, and a sample of its values for dependent rows. The decision has the result of summarize_column_effects
-// under the index of each named column. The references must outlive the step.
+// confounding, and a sample of its values for dependent rows. The references must outlive the step.
 std::unique_ptr<Step> create_column_scan_step(const JobContext& context, const ColumnScan& scan,
                                               ProgressRange progress);
 
-// Returns the findings of each of check.column_names.
-std::vector<ColumnFindings> read_column_scan_decision(const ResultEntries& decision);
+// Returns the results of each of check.column_names.
+std::vector<ColumnResults> read_column_scan_decision(const ResultEntries& decision);
+
+ColumnFindings decode_findings(ByteView bytes);
 
 }  // namespace exactsplit

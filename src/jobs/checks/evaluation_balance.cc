@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "common/canonical_json.h"
@@ -14,6 +15,7 @@
 #include "model/job.h"
 #include "model/reader_rules.h"
 #include "model/settings_fields.h"
+#include "model/settings_json.h"
 #include "model/text.h"
 #include "scoring/randomization/confounding.h"
 #include "shard/row_classes.h"
@@ -41,6 +43,24 @@ BalanceOptions parse_balance_options(const JsonField& parameters) {
   if (const auto member = parameters.find_member("excluded_columns"))
     options.excluded_columns = parse_omitted_columns(*member);
   return options;
+}
+
+// Unless no row passes the job's filter, it contradicts no condition that it has itself, or whose column it lacks.
+bool may_link_training_rows(const nlohmann::json& parameters, const Job& job) {
+  if (!parameters.value("check_balance", true) || parameters.value("independent_rows", false)) return false;
+  const auto may_contradict_job = [&](const nlohmann::json& condition) {
+    bool has_column = false;
+    for (const FilterCondition& own_condition : job.settings.filter) {
+      if (convert_condition_to_json(own_condition) == condition) return false;
+      has_column = has_column || condition.at("column") == own_condition.column;
+    }
+    return has_column;
+  };
+  return std::ranges::any_of(std::array{"policy", "old_policy"}, [&](const char* key) {
+    const auto filter = "/" + std::string(key) + "/settings/filter";
+    return std::ranges::any_of(parameters.value(nlohmann::json::json_pointer(filter), nlohmann::json::array()),
+                               may_contradict_job);
+  });
 }
 
 EvaluationBalance::EvaluationBalance(const JobContext& context, const Policy& policy)
@@ -132,6 +152,7 @@ std::unique_ptr<Step> EvaluationBalance::create_training_count_step(ProgressRang
   Job job = *context_.job;
   job.settings.filter = policy_.settings.filter;
   JobContext* training_context = &scan_.training_context.emplace(context_);
+  training_context->kind.clear();  // With the default traits, its classes make no read skip a row group.
   training_context->job = std::make_shared<const Job>(std::move(job));
   return std::make_unique<CounterStep>("confounding", progress, [training_context](RowRange shard) {
     try {
@@ -149,18 +170,21 @@ void EvaluationBalance::apply_training_count_decision(const ResultEntries& decis
   if (CounterStep::read_decision(decision) != Counters{policy_.row_count, 0}) scan_.training_context.reset();
 }
 
-std::unique_ptr<Step> EvaluationBalance::create_scan_step(ProgressRange progress) const {
+std::unique_ptr<Step> EvaluationBalance::create_scan_step(ProgressRange progress) {
+  scan_.identify_rows(context_);
   if (context_.job->settings.sums && options_.has_independent_rows) return nullptr;
   return create_column_scan_step(context_, scan_, progress);
 }
 
 void EvaluationBalance::apply_scan_decision(const ResultEntries& decision) {
-  findings_ = read_column_scan_decision(decision);
-  if (context_.job->settings.sums) return check_dependent_rows(scan_.check, scan_.required_count, findings_);
+  results_ = read_column_scan_decision(decision);
+  for (const ColumnResults& column : results_) findings_.push_back(decode_findings(column.findings));
+  if (context_.job->settings.sums) {
+    keep_passed_columns();
+    return check_dependent_rows(scan_.check, scan_.required_count, findings_);
+  }
+  if (scan_.named_count > 1) scorer_.emplace(context_, scan_, results_);
   if (std::ranges::none_of(findings_, &ColumnFindings::checked_byte_count)) check_findings();
-  ColumnCheck named_check = scan_.check;
-  named_check.column_names.resize(scan_.named_count);
-  if (scan_.named_count > 1) scorer_.emplace(context_, std::move(named_check), decision, scan_.totals);
 }
 
 std::unique_ptr<Step> EvaluationBalance::create_byte_step(ProgressRange progress) const {
@@ -173,18 +197,26 @@ void EvaluationBalance::apply_byte_decision(const ResultEntries& decision) {
   check_findings();
 }
 
-void EvaluationBalance::check_findings() const {
+// With sums, the byte step does not run, and a confounded column is no finding.
+void EvaluationBalance::keep_passed_columns() {
+  for (size_t index = 0; index < results_.size(); ++index) {
+    if (context_.job->settings.sums || !findings_[index].is_confounded())
+      scan_.keep_passed_column(context_, index, std::move(results_[index]));
+  }
+  results_ = {};
+}
+
+void EvaluationBalance::check_findings() {
+  keep_passed_columns();
   check_column_findings(scan_.check, scan_.required_count, findings_, options_.has_independent_rows);
 }
 
 std::unique_ptr<Step> EvaluationBalance::create_joint_step(ProgressRange progress) const {
-  if (!scorer_) return nullptr;
-  return std::make_unique<CounterStep>("confounding", progress,
-                                       std::bind_front(&JointScorer::count_shard, &scorer_.value()));
+  return scorer_ ? scorer_->create_step(progress) : nullptr;
 }
 
 void EvaluationBalance::apply_joint_decision(const ResultEntries& decision) {
-  const std::optional<JointImbalance> imbalance = scorer_.value().find_imbalance(CounterStep::read_decision(decision));
+  const std::optional<JointImbalance> imbalance = scorer_.value().apply_decision(decision);
   scorer_.reset();
   if (!imbalance) return;
   const std::string finding =
@@ -201,10 +233,11 @@ void EvaluationBalance::apply_joint_decision(const ResultEntries& decision) {
 }
 
 std::unique_ptr<Step> EvaluationBalance::create_weight_step(ProgressRange progress) const {
-  return context_.job->settings.sums ? create_weight_check_step(context_, scan_.check, progress) : nullptr;
+  return context_.job->settings.sums ? create_weight_check_step(context_, scan_, progress) : nullptr;
 }
 
 void EvaluationBalance::apply_weight_decision(const ResultEntries& decision) const {
+  keep_weight_check_decision(context_, scan_, decision);
   std::vector<std::string> names;
   for (const auto& [index, entry] : decision) names.push_back(quote_text(scan_.check.column_names.at(index)));
   if (names.empty()) return;

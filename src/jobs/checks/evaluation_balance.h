@@ -21,6 +21,10 @@ struct BalanceOptions {
 // Throws kRefused.
 BalanceOptions parse_balance_options(const JsonField& parameters);
 
+// Returns false only if the checks of a job with these valid `parameters` do not look for the evaluated customers among
+// the training rows, and so use no filtered row. It does not parse the policies.
+bool may_link_training_rows(const nlohmann::json& parameters, const Job& job);
+
 // The steps that check all columns of an evaluation's input for confounding and for dependent rows, in the order of
 // their methods. Each create method returns null if its step is not needed. See journal/name-blind-checks.md.
 // Not thread-safe.
@@ -44,7 +48,7 @@ class EvaluationBalance {
   void apply_training_count_decision(const ResultEntries& decision);
 
   // These two steps check each column. Applying the decision of the last one throws kRefused if any column fails.
-  [[nodiscard]] std::unique_ptr<Step> create_scan_step(ProgressRange progress) const;
+  [[nodiscard]] std::unique_ptr<Step> create_scan_step(ProgressRange progress);
   void apply_scan_decision(const ResultEntries& decision);
   [[nodiscard]] std::unique_ptr<Step> create_byte_step(ProgressRange progress) const;
   void apply_byte_decision(const ResultEntries& decision);
@@ -61,7 +65,8 @@ class EvaluationBalance {
   [[nodiscard]] nlohmann::json describe_columns() const;
 
  private:
-  void check_findings() const;
+  void keep_passed_columns();
+  void check_findings();
 
   const JobContext& context_;
   const Policy& policy_;
@@ -69,6 +74,7 @@ class EvaluationBalance {
   ColumnScan scan_;
   std::set<std::string> excluded_columns_;
   std::set<std::string> unchecked_columns_;
+  std::vector<ColumnResults> results_;  // Until the columns are checked.
   std::vector<ColumnFindings> findings_;
   std::optional<JointScorer> scorer_;
 };

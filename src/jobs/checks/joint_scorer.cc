@@ -5,10 +5,12 @@
 #include <cmath>
 
 #include "binning/numeric_binner.h"
+#include "common/hash.h"
 #include "jobs/memory/memory_demand.h"
 #include "jobs/policy/row_chunks.h"
 #include "model/job.h"
 #include "shard/row_classes.h"
+#include "step/known_results.h"
 
 namespace exactsplit {
 namespace {
@@ -51,64 +53,88 @@ Bytes summarize_column_effects(CountSpan totals, size_t class_count, std::span<c
   return writer.take_bytes();
 }
 
-JointScorer::JointScorer(const JobContext& context, ColumnCheck check, const ResultEntries& decision, Counters totals)
+JointScorer::JointScorer(const JobContext& context, const ColumnScan& scan, std::span<const ColumnResults> results)
     : context_(context),
-      check_(std::move(check)),
-      columns_(check_.column_names.size()),
-      totals_(std::move(totals)),
-      residuals_(compute_residuals(totals_, context.job->settings.get_class_count())) {
+      scan_(scan),
+      columns_(scan.named_count),
+      residuals_(compute_residuals(scan.totals, context.job->settings.get_class_count())) {
   MemoryDemand demand;
+  std::string digests;
   for (size_t index = 0; index < columns_.size(); ++index) {
-    for (ByteReader reader(decision.at(index)); !reader.is_at_end();) {
+    digests += scan.identify_column(context, index);
+    for (ByteReader reader(results[index].effects); !reader.is_at_end();) {
       columns_[index].first_keys.push_back(reader.read_fixed<CellKey>());
       columns_[index].groups.push_back(
-          {reader.read_fixed<float>(), reader.read_fixed<float>(), reader.read_fixed<float>()});
+          EffectVector{reader.read_fixed<float>(), reader.read_fixed<float>(), reader.read_fixed<float>()});
       demand.edge_count += 2;  // A group takes twice the bytes of an edge.
     }
   }
   reserve_job_memory(context, demand);
+  decision_key_ = {"joint-scores/" + compute_sha256(digests)};
 }
 
-void JointScorer::add_effects(size_t column_index, RowRange rows, std::span<GroupEffect> sums) const {
+std::vector<JointScorer::EffectVector> JointScorer::find_effects(size_t column_index, RowRange rows,
+                                                                 const RowPredicate& is_ignored,
+                                                                 std::span<uint16_t> indices) const {
   const ColumnEffects& column = columns_[column_index];
-  const auto add_keys = [&](uint64_t offset, std::span<const CellKey> keys) {
-    for (const CellKey key : keys) sums[offset++] += column.groups[find_group(column.first_keys, key)];
-  };
-
-  // The binner finds the same groups as find_group does, with SIMD instructions.
+  // The bins of numbers come first. The binner finds the same groups as find_group does, with SIMD instructions.
   std::vector<double> edges;
-  std::vector<GroupEffect> bin_groups;
+  std::vector<EffectVector> effects;
   for (size_t index = 0; index < column.groups.size(); ++index) {
     if (get_cell_kind(column.first_keys[index]) != CellKind::kNumber) continue;
-    if (!bin_groups.empty()) edges.push_back(std::nextafter(decode_number_key(column.first_keys[index]), -HUGE_VAL));
-    bin_groups.push_back(column.groups[index]);
+    if (!effects.empty()) edges.push_back(std::nextafter(decode_number_key(column.first_keys[index]), -HUGE_VAL));
+    effects.push_back(column.groups[index]);
   }
-  bin_groups.resize(edges.size() + 2, column.groups.front());  // Missing values have the least key.
+  effects.resize(edges.size() + 2, column.groups.front());  // Missing values have the least key.
   const NumericBinner binner(edges);
-  std::array<uint16_t, kMaxBatchRows> bins{};
-  const auto add_numbers = [&](uint64_t offset, NumericBatch batch) {
-    const auto add_batch = [&](auto values) {
-      binner.bin_values(values, bins);
-      GroupEffect* sum = &sums[offset];
-      for (const uint16_t bin : std::span(bins).first(values.size())) *sum++ += bin_groups[bin];
-    };
-    std::visit(add_batch, batch);
+  const auto bin_numbers = [&](uint64_t offset, NumericBatch batch) {
+    std::visit([&](auto values) { binner.bin_values(values, indices.subspan(offset)); }, batch);
   };
-  // The column's own check has refused a file with counted rows that lacks it.
-  read_cell_keys(
-      *context_.dataset, check_.column_names[column_index], rows, [](uint64_t) { return true; }, add_keys, add_numbers);
+
+  const size_t bin_count = effects.size();
+  effects.insert(effects.end(), column.groups.begin(), column.groups.end());
+  read_cell_groups(
+      *context_.dataset, scan_.check.column_names[column_index], rows, is_ignored,
+      [&](CellKey key) { return bin_count + find_group(column.first_keys, key); }, indices, bin_numbers);
+  return effects;
+}
+
+// The order of the columns is fixed, so the rounding of a row's sums does not depend on the shards.
+std::vector<JointScorer::EffectVector> JointScorer::sum_effects(RowRange rows, const RowPredicate& is_ignored) const {
+  constexpr size_t kBatchColumnCount = 4;  // Each batch loads and stores all sums.
+  std::vector<EffectVector> sums(rows.size());
+  std::vector<uint16_t> indices(kBatchColumnCount * rows.size());
+  for (size_t first_column = 0; first_column < columns_.size(); first_column += kBatchColumnCount) {
+    std::array<std::vector<EffectVector>, kBatchColumnCount> effects;
+    std::array<const EffectVector*, kBatchColumnCount> tables;
+    for (size_t index = 0; index < kBatchColumnCount; ++index) {
+      const auto column_indices = std::span(indices).subspan(index * rows.size(), rows.size());
+      if (first_column + index < columns_.size()) {
+        effects[index] = find_effects(first_column + index, rows, is_ignored, column_indices);
+      } else {
+        effects[index].resize(1);
+        std::ranges::fill(column_indices, 0);
+      }
+      tables[index] = effects[index].data();
+    }
+    for (size_t row = 0, row_count = sums.size(); row < row_count; ++row) {
+      EffectVector sum = sums[row];
+      for (size_t index = 0; index < kBatchColumnCount; ++index) sum += tables[index][indices[index * row_count + row]];
+      sums[row] = sum;
+    }
+  }
+  return sums;
 }
 
 Counters JointScorer::count_shard(RowRange shard) const {
   const auto classes = get_row_classes(context_, shard);
-  const std::vector<uint8_t> stratum_indices = check_.list_stratum_indices(context_, shard);
+  const std::vector<uint8_t> stratum_indices = scan_.check.list_stratum_indices(context_, shard);
   const size_t class_count = context_.job->settings.get_class_count();
   const auto count_chunk = [&](RowRange rows, Counters& counters) {
-    // The order of the columns is fixed, so the rounding of a row's sums does not depend on the shards.
-    std::vector<GroupEffect> sums(rows.size());
-    for (size_t index = 0; index < columns_.size(); ++index) add_effects(index, rows, sums);
     size_t offset = rows.begin - shard.begin;
-    for (const GroupEffect sum : sums) {
+    for (const EffectVector effects :
+         sum_effects(rows, ignore_filtered_rows(std::span(*classes).subspan(offset, rows.size())))) {
+      const GroupEffect sum{effects[0], effects[1], effects[2]};
       const size_t first_index = stratum_indices.empty() ? 0 : stratum_indices[offset] * class_count;
       const uint8_t row_class = (*classes)[offset++];
       if (row_class == kFilteredRowClass) continue;
@@ -118,16 +144,28 @@ Counters JointScorer::count_shard(RowRange shard) const {
         ScoreSums::add_score(static_cast<float>(score), &counters[sums_index * ScoreSums::kCounterCount]);
       };
       add_score(sum.outcome, residuals_[index].outcome, index);
-      add_score(sum.propensity, residuals_[index].propensity, totals_.size() + index);
+      add_score(sum.propensity, residuals_[index].propensity, scan_.totals.size() + index);
     }
   };
-  return sum_chunk_counters(context_, shard, check_.column_names, 2 * totals_.size() * ScoreSums::kCounterCount,
-                            count_chunk);
+  return sum_chunk_counters(context_, shard, std::span(scan_.check.column_names).first(columns_.size()),
+                            2 * scan_.totals.size() * ScoreSums::kCounterCount, count_chunk);
 }
 
-std::optional<JointImbalance> JointScorer::find_imbalance(const Counters& counters) const {
+std::unique_ptr<Step> JointScorer::create_step(ProgressRange progress) const {
+  const auto known = context_.cache->find_object<const ResultEntries>(decision_key_);
+  return skip_known_tiles(
+      std::make_unique<CounterStep>("confounding", progress, std::bind_front(&JointScorer::count_shard, this)),
+      [known](uint32_t /*tile_index*/) { return known ? std::optional(*known) : std::nullopt; });
+}
+
+std::optional<JointImbalance> JointScorer::apply_decision(const ResultEntries& decision) const {
+  context_.cache->find_or_create_object<const ResultEntries>(decision_key_, [&] {
+    return SizedObject<const ResultEntries>{std::make_shared<ResultEntries>(decision),
+                                            CounterStep::get_sum(decision).size()};
+  });
+  const Counters counters = CounterStep::read_decision(decision);
   const CountSpan sums = counters;
-  return find_joint_imbalance(totals_, sums.first(sums.size() / 2), sums.last(sums.size() / 2),
+  return find_joint_imbalance(scan_.totals, sums.first(sums.size() / 2), sums.last(sums.size() / 2),
                               context_.job->settings.get_class_count());
 }
 

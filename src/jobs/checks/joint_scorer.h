@@ -3,7 +3,8 @@
 #include <span>
 #include <vector>
 
-#include "jobs/checks/column_check_step.h"
+#include "cache/cache.h"
+#include "jobs/checks/column_scan_step.h"
 #include "scoring/randomization/joint_check.h"
 #include "step/counter_step.h"
 
@@ -15,30 +16,38 @@ Bytes summarize_column_effects(CountSpan totals, size_t class_count, std::span<c
 // Computes each row's scores (joint_check.h). Thread-safe.
 class JointScorer {
  public:
-  // `decision` has the result of summarize_column_effects under each index into check.column_names. `context` must
-  // outlive the scorer.
-  JointScorer(const JobContext& context, ColumnCheck check, const ResultEntries& decision, Counters totals);
+  // Scores the named columns of `scan`. `results` are like its columns. `context` and `scan` must outlive the scorer.
+  JointScorer(const JobContext& context, const ColumnScan& scan, std::span<const ColumnResults> results);
+
+  // Returns the step that sums the scores. The scorer must outlive it.
+  [[nodiscard]] std::unique_ptr<Step> create_step(ProgressRange progress) const;
+
+  // Returns the result of find_joint_imbalance, and keeps the step's decision for later jobs.
+  [[nodiscard]] std::optional<JointImbalance> apply_decision(const ResultEntries& decision) const;
+
+ private:
+  // The members of a GroupEffect, as one SIMD vector.
+  using EffectVector [[gnu::vector_size(16)]] = float;
+
+  struct ColumnEffects {
+    std::vector<CellKey> first_keys;  // Ascending.
+    std::vector<EffectVector> groups;
+  };
 
   // Returns counters that may be summed over shards: the ScoreSums of each score, stratum and class.
   [[nodiscard]] Counters count_shard(RowRange shard) const;
-
-  // Returns the result of find_joint_imbalance for the sums of those counters.
-  [[nodiscard]] std::optional<JointImbalance> find_imbalance(const Counters& counters) const;
-
- private:
-  struct ColumnEffects {
-    std::vector<CellKey> first_keys;  // Ascending.
-    std::vector<GroupEffect> groups;
-  };
-
-  // Adds one column's GroupEffect to the element of `sums` for each of `rows`. That of a filtered row is unspecified.
-  void add_effects(size_t column_index, RowRange rows, std::span<GroupEffect> sums) const;
+  // Returns the sum of the columns' effects for each of `rows`. That of a filtered row is unspecified.
+  [[nodiscard]] std::vector<EffectVector> sum_effects(RowRange rows, const RowPredicate& is_ignored) const;
+  // Returns the column's effects, and writes the index of its own for each of `rows`.
+  [[nodiscard]] std::vector<EffectVector> find_effects(size_t column_index, RowRange rows,
+                                                       const RowPredicate& is_ignored,
+                                                       std::span<uint16_t> indices) const;
 
   const JobContext& context_;
-  ColumnCheck check_;
-  std::vector<ColumnEffects> columns_;  // Like check_.column_names.
-  Counters totals_;                     // Row counts by stratum and class.
-  std::vector<Residuals> residuals_;    // Like totals_.
+  const ColumnScan& scan_;
+  std::vector<ColumnEffects> columns_;
+  std::vector<Residuals> residuals_;  // Like scan_.totals.
+  CacheKey decision_key_;
 };
 
 }  // namespace exactsplit

@@ -13,6 +13,7 @@
 #include "scoring/sums/propensity_check.h"
 #include "shard/amount_reader.h"
 #include "shard/row_classes.h"
+#include "step/known_results.h"
 
 namespace exactsplit {
 namespace {
@@ -21,6 +22,10 @@ namespace {
 enum WeightCounter : uint8_t { kRowCount, kWeight, kLowSquare, kHighSquare, kWeightCounterCount };
 constexpr int kLowSquareBitCount = 24;
 constexpr size_t kMaxCounterCount = size_t{1} << 18;
+
+CacheKey get_passed_key(const JobContext& context, const ColumnScan& scan, size_t column_index) {
+  return {"balanced-column/" + scan.identify_column(context, column_index)};
+}
 
 // One tile for each column. Its partial sums are CellKeyHistograms.
 class WeightCheckStep final : public Step {
@@ -79,6 +84,8 @@ class WeightCheckStep final : public Step {
     }
     return {};
   }
+
+  [[nodiscard]] uint32_t get_column_index(uint32_t tile_index) const { return column_indices_[tile_index]; }
 
  private:
   using Weights = const std::vector<uint32_t>;
@@ -184,9 +191,20 @@ void throw_unbalanced_weights(const Settings& settings, std::string_view groupin
       advice);
 }
 
-std::unique_ptr<Step> create_weight_check_step(const JobContext& context, const ColumnCheck& check,
+std::unique_ptr<Step> create_weight_check_step(const JobContext& context, const ColumnScan& scan,
                                                ProgressRange progress) {
-  return check.column_names.empty() ? nullptr : std::make_unique<WeightCheckStep>(context, check, progress);
+  if (scan.check.column_names.empty()) return nullptr;
+  auto step = std::make_unique<WeightCheckStep>(context, scan.check, progress);
+  const auto find_result = [&context, &scan, step = step.get()](uint32_t tile_index) {
+    return find_passed_check(*context.cache, get_passed_key(context, scan, step->get_column_index(tile_index)));
+  };
+  return skip_known_tiles(std::move(step), find_result);
+}
+
+void keep_weight_check_decision(const JobContext& context, const ColumnScan& scan, const ResultEntries& decision) {
+  for (size_t index = 0; index < scan.check.column_names.size(); ++index) {
+    if (!decision.contains(index)) record_passed_check(*context.cache, get_passed_key(context, scan, index));
+  }
 }
 
 }  // namespace exactsplit

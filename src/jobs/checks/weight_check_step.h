@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "jobs/checks/column_check_step.h"
+#include "jobs/checks/column_scan_step.h"
 #include "model/settings.h"
 #include "model/sums.h"
 
@@ -21,7 +21,10 @@ bool are_weights_unbalanced(const Settings& settings, const std::vector<Totals>&
 
 // Returns the step that checks each column, or null if there is none. Its decision has an entry under the index of each
 // column that fails. The references must outlive it.
-std::unique_ptr<Step> create_weight_check_step(const JobContext& context, const ColumnCheck& check,
+std::unique_ptr<Step> create_weight_check_step(const JobContext& context, const ColumnScan& scan,
                                                ProgressRange progress);
+
+// Lets later jobs on these rows skip the columns that have passed.
+void keep_weight_check_decision(const JobContext& context, const ColumnScan& scan, const ResultEntries& decision);
 
 }  // namespace exactsplit

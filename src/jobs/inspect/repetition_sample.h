@@ -37,6 +37,8 @@ class RepetitionSample {
   // Added to the class of a row that counts only if its value also has rows without this offset.
   static constexpr uint8_t kLinkedRowOffset = kMaxClassCount;
 
+  static constexpr int kClassBitCount = 8;
+
   // add_row ignores a value if its shift_hash exceeds get_max_value_hash.
   static uint64_t shift_hash(uint64_t value_hash) { return value_hash * kRowClassCount; }
   [[nodiscard]] uint64_t get_max_value_hash() const { return pairs_.get_max_hash(); }
@@ -48,6 +50,11 @@ class RepetitionSample {
     if (pairs_.accepts_hash(hash) && row_class != kFilteredRowClass) pairs_.add_hash(hash, 1);
   }
 
+  // `row_class` is a class index, possibly plus kLinkedRowOffset.
+  void add_rows(uint64_t value_hash, uint8_t row_class, uint64_t row_count) {
+    pairs_.add_hash(shift_hash(value_hash) + row_class, row_count);
+  }
+
   void encode_sample(ByteWriter& writer) const { pairs_.encode_sample(writer); }
   void add_encoded_sample(ByteReader& reader) { pairs_.add_encoded_sample(reader); }
 
@@ -56,7 +63,7 @@ class RepetitionSample {
  private:
   // The low bits of a hash are the class, so the pairs of one value are adjacent.
   static constexpr uint64_t kRowClassCount = 2 * uint64_t{kLinkedRowOffset};
-  static_assert(std::has_single_bit(kRowClassCount));
+  static_assert(kRowClassCount == 1 << kClassBitCount);
   DistinctSample pairs_{kCapacity};
 };
 

@@ -22,10 +22,6 @@ struct GroupEffect {
   float outcome = 0;
   float propensity = 0;
   float own_weight = 0;
-
-  void operator+=(const GroupEffect& other) {
-    *this = {outcome + other.outcome, propensity + other.propensity, own_weight + other.own_weight};
-  }
 };
 
 // `totals` are row counts. Both they and the result are indexed by stratum and class.

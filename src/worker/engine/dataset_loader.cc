@@ -65,7 +65,7 @@ std::shared_ptr<Dataset> DatasetLoader::create_dataset(const std::shared_ptr<con
                                      policy ? &policy->settings : nullptr, is_pruned);
   };
   std::shared_ptr<Dataset> dataset = open_dataset({});
-  const std::vector<bool> is_pruned = get_program_traits(record->kind).uses_filtered_rows(record->parameters)
+  const std::vector<bool> is_pruned = get_program_traits(record->kind).uses_filtered_rows(record->parameters, *job)
                                           ? std::vector<bool>()
                                           : find_pruned_files(*dataset, job->settings.filter);
   if (!is_pruned.empty()) {

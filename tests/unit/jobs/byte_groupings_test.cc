@@ -15,7 +15,7 @@ constexpr size_t kCounterCount = 4;
 constexpr size_t kRowCount = 3000;
 
 // The counters must not depend on how a file stores the cells, or a check would find the file's row order.
-TEST(ByteCountingSinkTest, CountsIntegersEquallyAsNumbersAndAsTextsOfAnyDictionary) {
+TEST(ByteCounterTest, CountsIntegersEquallyAsNumbersAndAsTextsOfAnyDictionary) {
   std::mt19937_64 random(1);
   std::vector<double> values(50);
   std::ranges::generate(values, [&] { return static_cast<double>(random() % 2'000'000); });
@@ -29,13 +29,16 @@ TEST(ByteCountingSinkTest, CountsIntegersEquallyAsNumbersAndAsTextsOfAnyDictiona
     indices.push_back(random() % values.size());
     numbers.push_back(values[indices.back()]);
     row_texts.emplace_back(texts[indices.back()]);
-    counter_indices.push_back(random() % 3 == 0 ? ByteCountingSink::kSkippedRow : random() % kCounterCount);
+    counter_indices.push_back(random() % 3 == 0 ? kCounterCount : random() % kCounterCount);
   }
   const ByteGroupings groupings(kCounterCount, {0, 8});
   const auto count_cells = [&](const auto& append_cells) {
-    ByteCountingSink sink(groupings, counter_indices, /*has_large_numbers=*/false);
-    append_cells(sink);
-    const std::span<const uint32_t> counters = sink.finish_counters();
+    ByteCounter counter(groupings, /*is_declared_text=*/false);
+    CellTally tally(counter, {.code_count = kCounterCount, .max_number_count = 40});
+    tally.set_row_codes(counter_indices);
+    append_cells(tally);
+    tally.flush_counts();
+    const std::span<const uint32_t> counters = counter.get_counters();
     return std::vector(counters.begin(), counters.end());
   };
   const auto expected = count_cells([&](ColumnSink& sink) { sink.append_numbers(std::span<const double>(numbers)); });
