@@ -1,7 +1,9 @@
 #include "blocks/block_reader.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "input/io/read_statistics.h"
 
@@ -13,18 +15,39 @@ constexpr std::chrono::seconds kReadTimeout{10};
 constexpr std::chrono::seconds kPrefetchLifetime{2};
 constexpr int64_t kAdviceCountPerMiss = 512;
 constexpr size_t kMaxWaitingCount = 4096;
+constexpr uint64_t kBatchWindowDivisor = 8;
 
 }  // namespace
 
-BlockReader::Result BlockReader::start_read(const BlockLocation& location, IoMode mode, JobCache& cache) {
-  const auto promise = std::make_shared<std::promise<SharedBuffer>>();
-  const auto read = [=, content = std::make_shared<Buffer>(cache.allocate_buffer(location.entry.size))]() mutable {
-    if (!read_stored_block(location.segment->path, location.entry, *content, mode)) content.reset();
-    promise->set_value(std::move(content));
-  };
-  Result result = promise->get_future();
-  if (!threads_.try_submit_task(read)) std::function<void()>{read}();
-  return result;
+// Reads of one segment, which one thread performs.
+struct BlockReader::ReadBatch {
+  ReadBatch(SegmentPointer file, IoMode io_mode) : segment(std::move(file)), mode(io_mode) {}
+
+  Result add_read(const TableEntry& entry, JobCache& cache) {
+    std::byte* const data = contents.emplace_back(cache.allocate_buffer(entry.size)).data();
+    reads.push_back({entry.offset, {data, pad_block_size(entry.size)}});
+    return promises.emplace_back().get_future();
+  }
+
+  void run_reads() {
+    read_stored_blocks(segment->path, reads, mode);
+    // The first read's task wakes up last, so that it finds the others complete.
+    for (size_t index = reads.size(); index-- > 0;) {
+      Buffer content = std::move(contents[index]);
+      std::promise<SharedBuffer> promise = std::move(promises[index]);
+      promise.set_value(reads[index].is_complete ? std::make_shared<const Buffer>(std::move(content)) : nullptr);
+    }
+  }
+
+  SegmentPointer segment;
+  IoMode mode;
+  std::vector<FileRead> reads;
+  std::vector<Buffer> contents;
+  std::vector<std::promise<SharedBuffer>> promises;
+};
+
+void BlockReader::start_batch(const std::shared_ptr<ReadBatch>& batch) {
+  if (!threads_.try_submit_task([batch] { batch->run_reads(); })) batch->run_reads();
 }
 
 SharedBuffer BlockReader::read_block(const BlockLocation& location, IoMode mode, JobCache& cache) {
@@ -41,10 +64,12 @@ SharedBuffer BlockReader::read_block(const BlockLocation& location, IoMode mode,
       return std::make_shared<const Buffer>(std::move(content));
     advice_count_ = kAdviceCountPerMiss;
   }
-  if (!result.valid()) result = start_read(location, mode, cache);
-  lock.lock();
+  if (!result.valid()) {
+    const auto batch = std::make_shared<ReadBatch>(location.segment, mode);
+    result = batch->add_read(location.entry, cache);
+    start_batch(batch);
+  }
   start_prefetches(cache);
-  lock.unlock();
   const InputWaitScope wait_scope;
   if (result.wait_for(kReadTimeout) == std::future_status::ready) return result.get();
   lock.lock();
@@ -52,7 +77,7 @@ SharedBuffer BlockReader::read_block(const BlockLocation& location, IoMode mode,
   return nullptr;
 }
 
-void BlockReader::prefetch_block(const BlockLocation& location, IoMode mode, JobCache& cache) {
+void BlockReader::prefetch_block(const BlockLocation& location, IoMode mode, const JobCache& cache) {
   if (is_stalled()) return;
   if (mode == IoMode::kBuffered) {
     if (--advice_count_ < 0) return;
@@ -64,26 +89,39 @@ void BlockReader::prefetch_block(const BlockLocation& location, IoMode mode, Job
   if (waiting_prefetches_.size() == kMaxWaitingCount) take_prefetch(waiting_prefetches_.begin());
   prefetches_by_checksum_[location.entry.checksum] =
       waiting_prefetches_.insert(waiting_prefetches_.end(), {location, &cache});
-  start_prefetches(cache);
+}
+
+bool BlockReader::try_make_room(uint64_t size_bytes) {
+  while (!started_prefetches_.empty() && started_bytes_ + size_bytes > max_prefetch_bytes_) {
+    const Prefetch& oldest = started_prefetches_.front();
+    if (Clock::now() < oldest.start_time + kPrefetchLifetime ||
+        oldest.result.wait_for(Clock::duration::zero()) != std::future_status::ready) {
+      return false;
+    }
+    take_prefetch(started_prefetches_.begin());
+  }
+  return true;
 }
 
 void BlockReader::start_prefetches(JobCache& cache) {
-  while (!waiting_prefetches_.empty()) {
+  std::vector<std::shared_ptr<ReadBatch>> batches;
+  std::unique_lock lock(mutex_);
+  // Otherwise each block that is taken from a full window would start a batch of one read.
+  if (waiting_prefetches_.empty() || !try_make_room(max_prefetch_bytes_ / kBatchWindowDivisor)) return;
+  while (!waiting_prefetches_.empty() && try_make_room(waiting_prefetches_.front().location.entry.size)) {
     Prefetch& next = waiting_prefetches_.front();
-    const Clock::time_point now = Clock::now();
-    while (!started_prefetches_.empty() && started_bytes_ + next.location.entry.size > max_prefetch_bytes_) {
-      const Prefetch& oldest = started_prefetches_.front();
-      if (now < oldest.start_time + kPrefetchLifetime ||
-          oldest.result.wait_for(Clock::duration::zero()) != std::future_status::ready) {
-        return;
-      }
-      take_prefetch(started_prefetches_.begin());
-    }
-    next.result = start_read(next.location, IoMode::kDirect, cache);
-    next.start_time = now;
+    auto batch = std::ranges::find_if(batches, [&](const auto& other) {
+      return other->segment == next.location.segment && other->reads.size() < kMaxBatchedReadCount;
+    });
+    if (batch == batches.end())
+      batch = batches.insert(batch, std::make_shared<ReadBatch>(next.location.segment, IoMode::kDirect));
+    next.result = (*batch)->add_read(next.location.entry, cache);
+    next.start_time = Clock::now();
     started_bytes_ += next.location.entry.size;
     started_prefetches_.splice(started_prefetches_.end(), waiting_prefetches_, waiting_prefetches_.begin());
   }
+  lock.unlock();
+  for (const std::shared_ptr<ReadBatch>& batch : batches) start_batch(batch);
 }
 
 BlockReader::Result BlockReader::take_prefetch(PrefetchList::iterator prefetch) {

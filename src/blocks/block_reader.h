@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <future>
 #include <list>
+#include <memory>
 #include <mutex>
 #include <unordered_map>
 
@@ -23,7 +24,9 @@ class BlockReader {
 
   // Returns null after an error or a timeout. `cache` only allocates.
   SharedBuffer read_block(const BlockLocation& location, IoMode mode, JobCache& cache);
-  void prefetch_block(const BlockLocation& location, IoMode mode, JobCache& cache);
+  // Queues a prefetch. The next start_prefetches or read_block starts the queued ones together.
+  void prefetch_block(const BlockLocation& location, IoMode mode, const JobCache& cache);
+  void start_prefetches(JobCache& cache);
 
   // Frees the prefetches that were requested with `cache`.
   void cancel_prefetches(const JobCache& cache);
@@ -43,9 +46,11 @@ class BlockReader {
   };
   using PrefetchList = std::list<Prefetch>;
 
-  Result start_read(const BlockLocation& location, IoMode mode, JobCache& cache);
+  struct ReadBatch;
+
+  void start_batch(const std::shared_ptr<ReadBatch>& batch);
   // These require mutex_.
-  void start_prefetches(JobCache& cache);
+  [[nodiscard]] bool try_make_room(uint64_t size_bytes);
   Result take_prefetch(PrefetchList::iterator prefetch);
 
   const uint64_t max_prefetch_bytes_;

@@ -70,6 +70,7 @@ class BlockStore final : private DiskSharer {
   // Returns null if the block is absent, and also erases it if it is unreadable or corrupt.
   SharedBuffer read_block(BlockUsage& usage, const BlockKey& key, JobCache& cache);
   void prefetch_block(BlockUsage& usage, const BlockKey& key, JobCache& cache);
+  void start_prefetches(JobCache& cache) { reader_.start_prefetches(cache); }
   // Returns the block's size if it is present, and protects it from eviction.
   std::optional<uint64_t> use_block(BlockUsage& usage, const BlockKey& key);
   [[nodiscard]] bool is_block_written(const BlockKey& key) const;

@@ -229,6 +229,10 @@ void JobBlocks::prefetch_block(const BlockKey& key) {
   }
 }
 
+void JobBlocks::start_prefetches() {
+  if (implementation_->store != nullptr) implementation_->store->start_prefetches(implementation_->cache);
+}
+
 bool JobBlocks::contains_block(const BlockKey& key) {
   if (const std::optional<uint64_t> size_bytes = implementation_->use_stored_block(key)) {
     implementation_->record_existing_block(key, *size_bytes);

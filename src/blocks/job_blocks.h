@@ -62,8 +62,10 @@ class JobBlocks {
   // Returns the block, or null. Blocks while it is read, unless it was prefetched.
   [[nodiscard]] SharedBuffer find_block(const BlockKey& key, BlockMemory memory = BlockMemory::kKeep);
 
-  // Starts to read the block if it is not in memory. Call it for all of the next task's blocks, in the order of use.
+  // Queues a read of the block if it is not in memory. Call it for all of the next task's blocks, in the order of use.
   void prefetch_block(const BlockKey& key);
+  // Starts the queued reads together, as the next find_block from the disk would.
+  void start_prefetches();
 
   // Returns whether find_block will probably succeed, without waiting for I/O. Like a find, it protects the block from
   // eviction while this job runs.

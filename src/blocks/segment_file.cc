@@ -94,10 +94,8 @@ void erase_stored_block(const fs::path& path, const TableEntry& entry) {
               static_cast<off_t>(pad_block_size(entry.size)));
 }
 
-bool read_stored_block(const fs::path& path, const TableEntry& entry, Buffer& content, IoMode mode) {
-  const uint64_t size = pad_block_size(entry.size);
-  return std::cmp_equal(::pread(OpenFile(path, O_RDONLY, mode).get_descriptor(), content.data(), size, entry.offset),
-                        size);
+void read_stored_blocks(const fs::path& path, std::span<FileRead> reads, IoMode mode) {
+  read_file_ranges(OpenFile(path, O_RDONLY, mode).get_descriptor(), reads);
 }
 
 bool read_cached_block(const fs::path& path, const TableEntry& entry, Buffer& content) {

@@ -6,6 +6,7 @@
 #include <span>
 #include <system_error>
 
+#include "blocks/batched_read.h"
 #include "blocks/segment_format.h"
 #include "cache/buffer.h"
 
@@ -36,8 +37,9 @@ std::error_code append_blocks(const std::filesystem::path& path, std::span<const
 // Invalidates the entry, and returns the block's space to the file system.
 void erase_stored_block(const std::filesystem::path& path, const TableEntry& entry);
 
-// Return whether they filled `content`, which has entry.size bytes. The second reads only from the page cache.
-bool read_stored_block(const std::filesystem::path& path, const TableEntry& entry, Buffer& content, IoMode mode);
+// As read_file_ranges. Direct reads must have whole pages.
+void read_stored_blocks(const std::filesystem::path& path, std::span<FileRead> reads, IoMode mode);
+// Returns whether the page cache has filled `content`, which has entry.size bytes.
 bool read_cached_block(const std::filesystem::path& path, const TableEntry& entry, Buffer& content);
 
 // Starts to read the block into the page cache.

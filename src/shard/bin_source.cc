@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "blocks/job_blocks.h"
 #include "common/hash.h"
 #include "input/dataset.h"
 #include "model/job.h"
@@ -379,6 +380,7 @@ void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) co
   const BlockColumn stored = describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   for (const Piece& piece : pieces->pieces) blocks_.prefetch_block(piece, stored);
+  context_.blocks->start_prefetches();
 }
 
 void BinSource::insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const {
