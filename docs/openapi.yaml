@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: exactsplit worker API
   version: "1"
-  description: Every worker serves this API and answers for any job. Clients off loopback also need mutual TLS.
+  description: Every worker serves this API and answers for any job. Clients off loopback need TLS, and with the workers' token also their certificate.
 security:
   - token: []
 paths:
@@ -267,6 +267,66 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/PreparedData"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    post:
+      operationId: create_token
+      summary: Register a user's token. Needs the workers' credentials
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [digest, name, role, input_prefixes, output_prefixes, expiry_time_ms]
+              additionalProperties: false
+              properties:
+                digest: {$ref: "#/components/schemas/Digest", description: "Of the secret: exactsplit_ and 64 random hexadecimal digits"}
+                name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$"}
+                role: {enum: [reader, analyst, admin]}
+                input_prefixes: {type: array, items: {type: string, maxLength: 1023}, minItems: 1, maxItems: 64}
+                output_prefixes: {type: array, items: {type: string, maxLength: 1023}, maxItems: 64}
+                expiry_time_ms: {type: integer}
+      responses:
+        "201":
+          description: The token
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Token"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: list_tokens
+      summary: List all tokens
+      responses:
+        "200": {$ref: "#/components/responses/Tokens"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/revoke:
+    post:
+      operationId: revoke_tokens
+      summary: Revoke all tokens with a name, or one of them
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              additionalProperties: false
+              properties:
+                name: {type: string}
+                id: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Tokens"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/audit-log:
+    get:
+      operationId: list_audit_entries
+      summary: List entries of the audit log, the oldest first
+      parameters:
+        - {name: after, in: query, description: "An entry's id, or a time_ms of 13 digits", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+      responses:
+        "200": {$ref: "#/components/responses/Document"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/policies:
     get:
       operationId: list_policy_results
@@ -387,6 +447,15 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Status"}
+    Tokens:
+      description: Tokens, by name
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [tokens]
+            properties:
+              tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
     Document:
       description: A JSON document
       content:
@@ -406,6 +475,17 @@ components:
       properties:
         error: {type: string}
         kind: {enum: [refused, unavailable, mismatch, internal]}
+    Token:
+      type: object
+      required: [id, name, role, state, input_prefixes, output_prefixes, expiry_time_ms]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        role: {enum: [reader, analyst, admin]}
+        state: {enum: [valid, expired, revoked]}
+        input_prefixes: {type: array, items: {type: string}}
+        output_prefixes: {type: array, items: {type: string}}
+        expiry_time_ms: {type: integer}
     Submission:
       type: object
       required: [job]

@@ -244,7 +244,8 @@ class Client(Commands):
 
     def _submit_listing(self, document: dict[str, Any], request_id: str | None) -> str:
         """Returns the query of the job's submission, which holds or names this machine's listing of its plain paths."""
-        if not _needs_listing(document):
+        # With a token, the worker lists them within its prefixes.
+        if self._transport.has_user_token() or not _needs_listing(document):
             return ""
         try:
             program = find_program(self._program)

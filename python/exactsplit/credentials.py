@@ -9,11 +9,18 @@ from pathlib import Path
 from .errors import RefusedError
 from .jobs import PathArgument
 
+USER_TOKEN_PREFIX = "exactsplit_"
+
 
 @dataclass(frozen=True)
 class Credentials:
     token: str = field(repr=False)
     tls_context: ssl.SSLContext
+
+    @property
+    def is_token_file(self) -> bool:
+        """A user's file has no certificate, unlike the workers'."""
+        return self.token.startswith(USER_TOKEN_PREFIX)
 
 
 def load_credentials(path: PathArgument | None) -> Credentials:
@@ -26,8 +33,10 @@ def load_credentials(path: PathArgument | None) -> Credentials:
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False  # Only the cluster's CA is trusted, and all hosts share its one certificate.
         context.load_verify_locations(path)
-        context.load_cert_chain(path)
-        return Credentials(json.loads(path.read_bytes().partition(b"\n")[0])["token"], context)
+        credentials = Credentials(str(json.loads(path.read_bytes().partition(b"\n")[0])["token"]), context)
+        if not credentials.is_token_file:
+            context.load_cert_chain(path)
+        return credentials
     except (OSError, KeyError, ValueError) as error:
         raise RefusedError(f"cannot load credentials {path}: {error}") from error
 

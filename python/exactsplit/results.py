@@ -246,6 +246,7 @@ class JobStatus:
     error: str | None
     store_error: str | None = None
     priority: Priority | None = None
+    submitter: str | None = None
 
 
 def load_policy(path: PathArgument) -> Policy:

@@ -42,6 +42,9 @@ class Transport:
     def add_addresses(self, addresses: Iterable[str]) -> None:
         self._addresses = deque(dict.fromkeys([*self._addresses, *map(_parse_address, addresses)]))
 
+    def has_user_token(self) -> bool:
+        return self._credentials.is_token_file
+
     def get_address_count(self) -> int:
         return len(self._addresses)
 

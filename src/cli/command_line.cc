@@ -116,7 +116,7 @@ template <typename Value>
 void CommandLine::add_option(const std::string& name, Value& value, const std::string& description, Presence presence) {
   CLI::Option* option = app_->add_option(name, value, description)->required(presence == Presence::kRequired);
   // An unset shell variable must not select the default cluster or store, or turn a check off.
-  constexpr std::array kNonEmptyNames = {"--cluster", "--store", "--max-psi", "--request-id"};
+  constexpr std::array kNonEmptyNames = {"--cluster", "--store", "--max-psi", "--request-id", "--id"};
   if (presence == Presence::kRequired || std::ranges::count(kNonEmptyNames, name) != 0) option->check(check_non_empty);
   if constexpr (std::is_same_v<Value, std::filesystem::path>) option->type_name("PATH");
   if (value != Value()) option->capture_default_str();
@@ -146,7 +146,7 @@ void CommandLine::add_duration_option(const std::string& name, std::chrono::mill
   const auto parse_duration = [name, &duration](const std::string& text) {
     // Longer durations would overflow a time point.
     constexpr std::chrono::milliseconds kMaxDuration = std::chrono::years(100);
-    const Units units = {{"", 1e3}, {"ms", 1}, {"s", 1e3}, {"m", 60e3}, {"h", 3600e3}};
+    const Units units = {{"", 1e3}, {"ms", 1}, {"s", 1e3}, {"m", 60e3}, {"h", 3600e3}, {"d", 86400e3}};
     duration = std::min(std::chrono::milliseconds(parse_quantity(name, text, units, 1)), kMaxDuration);
   };
   CLI::Option* option =

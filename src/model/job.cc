@@ -26,7 +26,7 @@ std::string parse_digest(const JsonField& field) {
 
 JobInput parse_input(const JsonField& field) {
   field.check_keys({"paths", "expected_row_count", "inventory", "filter", "csv", "text_partitions", "typed_partitions",
-                    "reader_version", "replay", "snapshot", "optional_columns"});
+                    "reader_version", "replay", "snapshot", "optional_columns", "allowed_prefixes"});
   const JsonField paths = field.get_member("paths");
   JobInput input{.paths = parse_distinct_strings(paths, 1)};
   for (const JsonField& path : paths.list_elements()) {
@@ -37,6 +37,8 @@ JobInput parse_input(const JsonField& field) {
   }
   if (const auto member = field.find_member("expected_row_count")) input.expected_row_count = member->get_integer(0);
   if (const auto member = field.find_member("inventory")) input.inventory = parse_digest(*member);
+  if (const auto member = field.find_member("allowed_prefixes"))
+    input.allowed_prefixes = parse_distinct_strings(*member, 1);
   if (const auto member = field.find_member("snapshot")) input.snapshot = parse_snapshot_selector(*member);
   if (const auto member = field.find_member("optional_columns"))
     input.optional_columns = parse_distinct_strings(*member);

@@ -68,7 +68,7 @@ def test_refuses_invalid_option(deployment, options):
     assert_worker_refused(deployment, deployment.store, options, options[0])
 
 
-def test_tls_client_needs_certificate_of_cluster(deployment, tmp_path):
+def test_tls_client_with_token_of_workers_needs_their_certificate(deployment, tmp_path):
     worker = deployment.start_worker()
 
     def get_tls_status(certificate_path):
@@ -79,9 +79,9 @@ def test_tls_client_needs_certificate_of_cluster(deployment, tmp_path):
         connection = http.client.HTTPSConnection(worker.address, context=context)
         return send_request(connection, "GET", "/v1/workers", headers=worker.authorization).status
 
-    for certificate_path in (None, Deployment(tmp_path / "other").credentials_path):
-        with pytest.raises((ssl.SSLError, ConnectionError)):
-            get_tls_status(certificate_path)
+    with pytest.raises((ssl.SSLError, ConnectionError)):
+        get_tls_status(Deployment(tmp_path / "other").credentials_path)
+    assert get_tls_status(None) == 401
     assert get_tls_status(deployment.credentials_path) == 200
 
 

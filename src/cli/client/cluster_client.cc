@@ -93,8 +93,9 @@ ClusterClient::ClusterClient(const ClusterOptions& options)
     return;
   }
   if (options.store_uri.empty()) arguments["--store"] = create_default_store();
-  arguments["--credentials"] = options.credentials.get_path();
-  credentials_ = options.credentials.load_or_create_file();
+  const CredentialsOption credentials = options.credentials.select_worker_file();
+  arguments["--credentials"] = credentials.get_path();
+  credentials_ = credentials.load_or_create_file();
   temporary_cluster_ = std::make_unique<TemporaryCluster>(arguments, std::max(options.worker_count, 1U));
   addresses_ = temporary_cluster_->ensure_running();
   requested_worker_count_ = addresses_.size();

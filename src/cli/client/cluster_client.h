@@ -39,6 +39,7 @@ class ClusterClient {
   explicit ClusterClient(const ClusterOptions& options);
 
   [[nodiscard]] std::chrono::milliseconds get_timeout() const { return timeout_; }
+  [[nodiscard]] const Credentials& get_credentials() const { return credentials_; }
   // Returns the `worker_count` of a submission.
   [[nodiscard]] uint32_t get_requested_worker_count() const { return requested_worker_count_; }
   [[nodiscard]] const std::string& get_priority() const { return priority_; }

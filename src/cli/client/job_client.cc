@@ -55,6 +55,7 @@ bool has_job(ClusterClient& client, const std::string& request_id) {
 
 // Returns the query of the job's submission, which holds or names this machine's listing of its plain paths.
 std::map<std::string, std::string> submit_listing(ClusterClient& client, const JobRequest& request) {
+  if (client.get_credentials().is_token_file()) return {};  // The worker lists them, within the token's prefixes.
   std::optional<ClientListing> listing;
   try {
     listing = create_client_listing(request.job);

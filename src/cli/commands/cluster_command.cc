@@ -3,6 +3,7 @@
 #include "cli/files.h"
 #include "cli/local/cluster_registration.h"
 #include "cli/local/local_cluster.h"
+#include "common/file.h"
 #include "worker/process/worker_options.h"
 
 namespace exactsplit {
@@ -12,6 +13,7 @@ namespace {
 struct ClusterCommandOptions : ClusterOptions {
   std::filesystem::path directory;
   std::filesystem::path output_path;
+  std::string rotation_step;
   bool prints_json = false;
 };
 
@@ -55,6 +57,19 @@ void create_credentials(const ClusterCommandOptions& options) {
   print_line(credentials.get_path().string());
 }
 
+void rotate_secrets(const ClusterCommandOptions& options) {
+  const std::map<std::string, RotationStep> steps_by_name{
+      {"add", RotationStep::kAdd}, {"switch", RotationStep::kSwitch}, {"finish", RotationStep::kFinish}};
+  const auto step = steps_by_name.find(options.rotation_step);
+  if (step == steps_by_name.end())
+    throw_refused("invalid STEP {:?}: expected add, switch or finish", options.rotation_step);
+  const std::filesystem::path path = options.credentials.get_path();
+  const Credentials credentials = rotate_credentials(load_worker_credentials(path), step->second);
+  replace_file(std::filesystem::canonical(path), encode_credentials(credentials), {.mode = 0600});
+  write_output({},
+               (step->second == RotationStep::kAdd ? credentials.other_secrets.at(0) : credentials).ca_certificate_pem);
+}
+
 }  // namespace
 
 void add_cluster_command(CommandLine parent) {
@@ -93,6 +108,15 @@ void add_cluster_command(CommandLine parent) {
   credentials.add_option("--store", options->store_uri, "Directory or s3:// URI of the store", Presence::kRequired);
   credentials.add_option("--output", options->output_path, "Credentials file. Default: as for --credentials");
   credentials.set_action(create_credentials, options);
+
+  CommandLine rotate = group.add_command(
+      "rotate",
+      "Rewrite the workers' credentials for one step of replacing their secrets, and print the new CA certificate",
+      "cluster rotate add --credentials credentials > ca.pem");
+  rotate.add_option("STEP", options->rotation_step,
+                    "add, switch or finish. Restart all workers with the file after each", Presence::kRequired);
+  options->credentials.add_option(rotate);
+  rotate.set_action(rotate_secrets, options);
 }
 
 }  // namespace exactsplit

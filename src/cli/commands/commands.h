@@ -26,6 +26,8 @@ void add_replicate_command(CommandLine parent);
 void add_listing_command(CommandLine parent);
 void add_generate_command(CommandLine parent);
 void add_cluster_command(CommandLine parent);
+void add_token_command(CommandLine parent);
+void add_audit_log_command(CommandLine parent);
 void add_worker_command(CommandLine parent);
 
 // Declares the commands whose code uses neither Arrow nor the store.
@@ -56,6 +58,8 @@ inline void add_all_commands(CommandLine program) {
   add_verify_command(program);
   add_generate_command(program);
   add_cluster_command(program);
+  add_token_command(program);
+  add_audit_log_command(program);
   add_worker_command(program);
 }
 

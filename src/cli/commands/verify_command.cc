@@ -249,6 +249,8 @@ void verify_bundle(const VerifyOptions& options) {
   print_line(
       fmt::format("verified: job {} counted the same {} rows and computed the same policy{}\npolicy   {}\nbundle   {}",
                   status.value("id", ""), rerun.row_count, exception, original.policy_digest, compute_sha256(bytes)));
+  if (const auto outcome = nlohmann::json::parse(bundle.outcome); outcome.contains("submitter"))
+    print_line("submitter " + outcome.at("submitter").dump(-1, ' ', /*ensure_ascii=*/true));
 }
 
 }  // namespace

@@ -20,6 +20,12 @@ std::filesystem::path CredentialsOption::get_path() const {
   return is_default() ? get_home_directory() / "credentials" : std::filesystem::absolute(path_);
 }
 
+CredentialsOption CredentialsOption::select_worker_file() const {
+  std::error_code error;
+  if (is_default() || !std::filesystem::exists(path_, error) || !load_credentials(path_).is_token_file()) return *this;
+  return CredentialsOption(get_home_directory() / "credentials");
+}
+
 Credentials CredentialsOption::load_or_create_file() const {
   const std::filesystem::path path = get_path();
   create_private_directory(path.parent_path());

@@ -21,6 +21,9 @@ class CredentialsOption {
   // Returns the directory beside the file that records its stores. A copy of the file alone lacks it.
   [[nodiscard]] std::filesystem::path get_history_directory() const { return get_path().string() + ".stores"; }
 
+  // Returns the file in the home directory if this one is a token file, which only serves for --cluster.
+  [[nodiscard]] CredentialsOption select_worker_file() const;
+
   [[nodiscard]] Credentials load_or_create_file() const;
 
  private:

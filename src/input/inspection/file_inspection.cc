@@ -192,8 +192,8 @@ InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options, co
       file.version += format_holder_suffix(storage);
     file.partial_checksum = compute_sample_checksum(uri, status, storage);
     return file;
-  } catch (const Error&) {
-    check_read_permission(uri, storage);
+  } catch (const Error& error) {
+    if (error.get_cause() != ErrorCause::kForbidden) check_read_permission(uri, storage);
     throw;
   }
 }

@@ -13,6 +13,7 @@
 #include "common/io_task_runner.h"
 #include "input/cells/value_text.h"
 #include "input/inventory/path_index.h"
+#include "input/io/input_path.h"
 #include "input/parquet/parquet_footer.h"
 #include "input/parquet/table_columns.h"
 #include "input/paths/file_uri.h"
@@ -111,7 +112,7 @@ std::optional<std::string> find_mapping_difference(const InputStorage& storage, 
   return std::nullopt;
 }
 
-// A directory above the input may only resemble a table.
+// A directory above the input, and above a token's prefixes, may only resemble a table.
 bool has_commits(const InputStorage& storage, const std::string& root, TableFormat format) {
   if (format == TableFormat::kDelta) return !list_table_directory(storage, get_log_uri(root)).empty();
   return std::ranges::any_of(
@@ -281,7 +282,7 @@ void check_table_file_list(const InputStorage& storage, std::span<const InputFil
   });
   FileListMemory table_memory(memory, estimate_file_list_memory(files));
   for (const auto& [directory, format] : ancestors) {
-    if (format && has_commits(storage, directory, *format))
+    if (format && has_commits(confine_storage(storage, {}), directory, *format))
       check_listed_files(storage, directory, *format, files_by_ancestor.at(directory), table_memory);
   }
 }

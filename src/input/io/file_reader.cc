@@ -12,6 +12,7 @@
 #include "input/io/cache_generation.h"
 #include "input/io/direct_read.h"
 #include "input/io/file_operation.h"
+#include "input/io/input_path.h"
 #include "input/io/object_chunk_cache.h"
 #include "input/io/posix_status.h"
 #include "input/paths/file_uri.h"
@@ -265,15 +266,21 @@ void check_read_permission(const std::string& uri, const InputStorage& storage) 
 }
 
 FileStatus fetch_file_status(const std::string& uri, const InputStorage& storage) {
-  if (uri.starts_with(kS3Scheme)) return fetch_object_status(storage, uri);
+  if (uri.starts_with(kS3Scheme)) {
+    check_input_scope(uri, storage);
+    return fetch_object_status(storage, uri);
+  }
   const FileOperationScope scope(uri);
-  return fetch_posix_status(uri, resolve_file_path(uri, storage.data_directory));
+  return fetch_posix_status(uri, InputPath(uri, storage).get_path());
 }
 
 std::unique_ptr<FileReader> open_file(const std::string& uri, const FileStatus& status, const InputStorage& storage) {
-  if (uri.starts_with(kS3Scheme)) return std::make_unique<S3ObjectReader>(uri, status, storage);
+  if (uri.starts_with(kS3Scheme)) {
+    check_input_scope(uri, storage);
+    return std::make_unique<S3ObjectReader>(uri, status, storage);
+  }
   const FileOperationScope scope(uri);
-  return std::make_unique<PosixFileReader>(uri, status, resolve_file_path(uri, storage.data_directory));
+  return std::make_unique<PosixFileReader>(uri, status, InputPath(uri, storage).get_path());
 }
 
 }  // namespace exactsplit

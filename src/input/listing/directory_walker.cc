@@ -47,6 +47,7 @@ void DirectoryWalker::add_path(const std::string& path) {
   empty_directory_.clear();
   {
     const FileOperationScope scope(path);
+    if (options_.scope != nullptr) options_.scope->check_input(path);
     if (is_local_uri(path)) {
       const std::string uri = normalize_local_uri(path);
       run_unless_denied([&] {
@@ -137,6 +138,7 @@ void DirectoryWalker::add_directory(const Selection& selection, const std::strin
     const std::string child_path = relative_path + name + (is_directory ? "/" : "");
     const bool is_selected =
         selection.pattern.selects_entry(child_path) || (error && selection.pattern.selects_entry(child_path + '/'));
+    if (is_selected) check_link(uri + name, child);
     is_empty = is_empty && !(is_selected && is_directory) &&
                !is_sign_of_volume(child, child_path.substr(relative_path.size()), collector_.get_reader_version());
     if (!is_selected) {
@@ -179,6 +181,7 @@ void DirectoryWalker::add_regular_file(const std::string& uri, const fs::directo
 bool DirectoryWalker::add_hidden_child(const Selection& selection, const std::string& relative_path,
                                        const fs::directory_entry& child) {
   if (!collector_.may_hide_data(selection.pattern, relative_path)) return false;
+  check_link(selection.root.directory + relative_path, child);
   count_entry();
   bool has_file = false;
   const size_t ancestor_count = ancestors_.size();
@@ -201,6 +204,10 @@ bool DirectoryWalker::add_hidden_child(const Selection& selection, const std::st
   }
   ancestors_.resize(ancestor_count);
   return has_file;
+}
+
+void DirectoryWalker::check_link(const std::string& uri, const fs::directory_entry& entry) const {
+  if (std::error_code error; options_.scope != nullptr && entry.is_symlink(error)) options_.scope->check_input(uri);
 }
 
 void DirectoryWalker::count_entry() {

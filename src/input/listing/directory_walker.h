@@ -8,6 +8,7 @@
 #include "common/error.h"
 #include "input/listing/file_collector.h"
 #include "input/listing/path_listing.h"
+#include "input/paths/path_scope.h"
 
 namespace exactsplit {
 
@@ -16,6 +17,7 @@ Error convert_listing_error(const std::filesystem::filesystem_error& error);
 
 struct WalkOptions {
   std::filesystem::path data_directory;
+  const PathScope* scope = nullptr;  // If set, it checks each path, and each link before that is followed.
   // Whether the job states its row count, which reveals an absent volume. Under a plain path, an empty directory and a
   // broken link are then skipped instead of refused.
   bool has_expected_row_count = false;
@@ -58,6 +60,7 @@ class DirectoryWalker {
   // Returns whether it has found a file that may be data.
   bool add_hidden_child(const Selection& selection, const std::string& relative_path,
                         const std::filesystem::directory_entry& child);
+  void check_link(const std::string& uri, const std::filesystem::directory_entry& entry) const;
   void count_entry();
 
   FileCollector& collector_;

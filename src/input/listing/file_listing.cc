@@ -4,6 +4,7 @@
 #include "common/error.h"
 #include "common/file.h"
 #include "input/cells/value_text.h"
+#include "input/io/input_path.h"
 #include "input/listing/directory_walker.h"
 #include "input/listing/prefix_lister.h"
 #include "input/paths/file_uri.h"
@@ -14,8 +15,9 @@ namespace exactsplit {
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const InputStorage& storage,
                                           uint32_t reader_version, const ListingOptions& options) {
   FileCollector collector(reader_version, options.memory);
-  DirectoryWalker walker(collector,
-                         {.data_directory = storage.data_directory, .denial_message = options.denial_message});
+  DirectoryWalker walker(collector, {.data_directory = storage.data_directory,
+                                     .scope = storage.scope.get(),
+                                     .denial_message = options.denial_message});
   PrefixLister prefix_lister(storage, collector, paths, options.statuses);
   try {
     for (const std::string& path : paths) {
@@ -36,6 +38,7 @@ std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
     throw convert_listing_error(error);
   }
   std::vector<std::string> uris = collector.take_uris([&](const std::string& uri) {
+    check_input_scope(uri, storage);
     return uri.starts_with(kS3Scheme) ? storage.get_s3_client().get_object(parse_s3_uri(uri)) : read_file(uri);
   });
   for (const std::string& uri : uris) check_uri_encoding(uri);

@@ -14,6 +14,7 @@
 #include "common/io_task_runner.h"
 #include "common/mount.h"
 #include "input/io/file_operation.h"
+#include "input/io/input_path.h"
 #include "input/listing/directory_walker.h"
 #include "input/tables/table_root.h"
 #include "model/reader_rules.h"
@@ -61,12 +62,13 @@ void append_files(const std::vector<std::string>& paths, const std::unordered_se
   }
 }
 
-PathListing list_once(const JobInput& input, FileListMemory* memory) {
+PathListing list_once(const JobInput& input, const InputStorage& storage, FileListMemory* memory) {
   PathListing listing{
       .reader_version = input.reader_version, .paths_checksum = compute_paths_checksum(input), .is_on_network = true};
   const auto note_file_system = [&](const std::string& path) {
     listing.is_on_network = listing.is_on_network && is_network_file_system(path);
   };
+  check_input_scope(input.paths.front(), storage);
   if (reader_rules::kTables.applies_to(input.reader_version) && input.paths.size() == 1 &&
       find_plain_table_format(input.paths.front())) {
     listing.is_table = true;
@@ -86,13 +88,18 @@ PathListing list_once(const JobInput& input, FileListMemory* memory) {
     note_file_system(path);
     if (!collector.is_only_counting()) indirect_paths.insert(path);
   };
-  DirectoryWalker walker(collector, {.has_expected_row_count = input.expected_row_count.has_value(),
+  DirectoryWalker walker(collector, {.scope = storage.scope.get(),
+                                     .has_expected_row_count = input.expected_row_count.has_value(),
                                      .visit_directory = visit_directory,
                                      .visit_indirect_file = visit_indirect_file});
   for (const std::string& path : input.paths) {
     if (is_plain_path(path)) walker.add_path(path);
   }
-  append_files(collector.take_uris([](const std::string& path) { return read_file(path); }), indirect_paths, listing);
+  const auto read_commit = [&](const std::string& path) {
+    check_input_scope(path, storage);
+    return read_file(path);
+  };
+  append_files(collector.take_uris(read_commit), indirect_paths, listing);
   return listing;
 }
 
@@ -130,13 +137,15 @@ Error convert_viewer_error(const fs::filesystem_error& error, const std::string&
 
 bool has_plain_paths(const JobInput& input) { return std::ranges::any_of(input.paths, is_plain_path); }
 
-PathView view_plain_paths(const JobInput& input, std::string viewer, FileListMemory* memory) {
+PathView view_plain_paths(const JobInput& input, std::string viewer, FileListMemory* memory,
+                          const std::filesystem::path& data_directory) {
+  const InputStorage storage = confine_storage({.data_directory = data_directory}, input.allowed_prefixes);
   PathView view{.origin = {.viewer = std::move(viewer)}};
   std::optional<PathListing> previous_listing;
   for (int attempt = 1;; ++attempt) {
     view.origin.time = get_file_system_time();
     try {
-      view.listing = list_once(input, memory);
+      view.listing = list_once(input, storage, memory);
     } catch (const fs::filesystem_error& error) {
       // A writer may have removed an entry after its directory was read.
       if (error.code() != std::errc::no_such_file_or_directory || attempt == kMaxAttemptCount)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 
 #include "input/inventory/file_list_memory.h"
@@ -20,7 +21,8 @@ struct PathView {
 
 // Returns one state of the plain paths of `input`, as this process sees them. It starts again if a directory changes
 // meanwhile. If files are only being added, it returns a recent state. Throws as list_input_files does, and kRefused if
-// the input keeps changing. `memory` may be null.
-PathView view_plain_paths(const JobInput& input, std::string viewer, FileListMemory* memory = nullptr);
+// the input keeps changing. `memory` may be null. `data_directory` locates local:// entries of input.allowed_prefixes.
+PathView view_plain_paths(const JobInput& input, std::string viewer, FileListMemory* memory = nullptr,
+                          const std::filesystem::path& data_directory = {});
 
 }  // namespace exactsplit

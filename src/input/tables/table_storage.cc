@@ -15,6 +15,7 @@
 #include "common/canonical_json.h"
 #include "common/file.h"
 #include "input/io/file_operation.h"
+#include "input/io/input_path.h"
 #include "input/paths/file_uri.h"
 #include "store/s3_client.h"
 
@@ -139,6 +140,7 @@ std::string resolve_table_uri(std::string_view base_uri, std::string_view locati
 }
 
 std::vector<DirectoryEntry> list_table_directory(const InputStorage& storage, const std::string& uri) {
+  check_input_scope(uri, storage);
   if (uri.starts_with(kS3Scheme)) return list_prefix(storage, uri);
   const std::optional<struct stat> directory = find_path_status(uri);
   if (!directory || !S_ISDIR(directory->st_mode)) return {};
@@ -146,6 +148,8 @@ std::vector<DirectoryEntry> list_table_directory(const InputStorage& storage, co
   std::vector<DirectoryEntry> entries;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(uri, error), end; !error && entry != end; entry.increment(error)) {
+    if (std::error_code link_error; storage.scope && entry->is_symlink(link_error))
+      check_input_scope(entry->path(), storage);
     const std::optional<struct stat> status = find_path_status(entry->path());
     if (status && S_ISREG(status->st_mode))
       entries.push_back(
@@ -157,16 +161,19 @@ std::vector<DirectoryEntry> list_table_directory(const InputStorage& storage, co
 }
 
 std::optional<Bytes> read_table_file(const InputStorage& storage, const std::string& uri) {
+  check_input_scope(uri, storage);
   if (uri.starts_with(kS3Scheme)) return storage.get_s3_client().get_object(parse_s3_uri(uri));
   check_read_permission(uri, {});
   const FileOperationScope scope(uri);
-  return read_file(uri);
+  if (storage.scope && !find_path_status(uri)) return std::nullopt;
+  return read_file(InputPath(uri, storage).get_path());
 }
 
 std::optional<FileStatus> find_table_file_status(const InputStorage& storage, const std::string& uri) {
   try {
     return fetch_file_status(uri, storage);
   } catch (const Error& error) {
+    if (error.get_cause() == ErrorCause::kForbidden) throw;
     const bool is_absent = uri.starts_with(kS3Scheme) ? error.get_kind() == ErrorKind::kRefused &&
                                                             !storage.get_s3_client().head_object(parse_s3_uri(uri))
                                                       : !find_path_status(uri);

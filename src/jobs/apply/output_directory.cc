@@ -12,6 +12,7 @@
 #include "common/file.h"
 #include "common/hash.h"
 #include "input/paths/file_uri.h"
+#include "input/paths/path_scope.h"
 #include "jobs/apply/output_timeout.h"
 #include "jobs/apply/part_comparison.h"
 #include "store/missing_bucket_error.h"
@@ -136,10 +137,14 @@ auto OutputDirectory::run_operation(std::chrono::milliseconds timeout, Function 
   using Result = std::invoke_result_t<Function, const OutputDirectory&>;
   try {
     if constexpr (std::is_void_v<Result>) {
-      run_output_operation(prefix_, timeout, [output = *this, operation = std::move(operation)] { operation(output); });
+      run_output_operation(prefix_, timeout, [output = *this, operation = std::move(operation)] {
+        output.check_scope();
+        operation(output);
+      });
     } else {
       const auto result = std::make_shared<Result>();
       run_output_operation(prefix_, timeout, [output = *this, operation = std::move(operation), result] {
+        output.check_scope();
         *result = std::invoke(operation, output);
       });
       return Result(std::move(*result));
@@ -339,6 +344,11 @@ OutputIdentity OutputDirectory::check_identity() const {
       "cannot write to {}: a worker does not find this job's file {} there; the directory must be shared by all "
       "workers, or be an s3:// prefix, and stay in place until the job ends",
       quote_text(prefix_), kIdentityName);
+}
+
+// A link may have replaced the directory since the submission.
+void OutputDirectory::check_scope() const {
+  if (storage_.scope) storage_.scope->check_output(prefix_);
 }
 
 void OutputDirectory::check_volume() const {

@@ -97,6 +97,7 @@ class OutputDirectory {
   // Replaces _JOB if read_unused_claim gives `expected`. It first removes the temporary files of other writers, so
   // their delayed writes fail.
   void replace_identity(const OutputIdentity& expected, const OutputIdentity& replacement) const;
+  void check_scope() const;
   void check_volume() const;
   void check_writable(const std::string& name) const;
   // Returns the content of _JOB.

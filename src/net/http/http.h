@@ -18,6 +18,8 @@ constexpr std::chrono::seconds kHttpIdleTimeout{30};
 constexpr std::chrono::milliseconds kHttpMemoryRetryInterval{10};
 constexpr std::chrono::seconds kHttpMemoryTimeout{5};
 
+struct TokenHolder;
+
 struct HttpRequest {
   std::string method = "GET";  // GET, POST, PUT or DELETE.
   std::string path;
@@ -26,6 +28,8 @@ struct HttpRequest {
   // Set by the server: the route "/v1/jobs/:job_id" yields the entry "job_id".
   std::map<std::string, std::string> path_parameters;
   bool is_trusted = false;  // Set by the server: the client has a certificate of the cluster, or is on loopback.
+  // Set by the server's authorizer, unless the client has the workers' credentials.
+  std::shared_ptr<const TokenHolder> token_holder;
   // Set by the server: returns whether the client has closed its side of the connection. Does not block.
   std::function<bool()> is_client_closed = [] { return false; };
 };

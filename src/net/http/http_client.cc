@@ -17,7 +17,8 @@ std::unique_ptr<httplib::ClientImpl> create_tls_client(const NetworkAddress& add
   auto client = std::make_unique<httplib::SSLClient>(address.host, address.port);
   configure_tls_context(static_cast<SSL_CTX*>(client->tls_context()), credentials);
   // Without this call, httplib would also trust the system's CAs.
-  client->load_ca_cert_store(credentials.ca_certificate_pem.data(), credentials.ca_certificate_pem.size());
+  const std::string ca_certificates = credentials.join_ca_certificates();
+  client->load_ca_cert_store(ca_certificates.data(), ca_certificates.size());
   // The cluster's CA has signed only the cluster's certificate, which all its hosts share.
   client->enable_server_hostname_verification(false);
   return client;

@@ -15,7 +15,7 @@ struct HttpClientOptions {
   bool requires_tls = false;  // Use TLS on loopback too.
 };
 
-// An authenticated client of one HttpServer. It connects lazily, keeps the connection alive, and uses mutual TLS unless
+// An authenticated client of one HttpServer. It connects lazily, keeps the connection alive, and uses TLS unless
 // the host is loopback. Not thread-safe.
 class HttpClient {
  public:

@@ -1,5 +1,7 @@
 #include "net/http/http_connection.h"
 
+#include <algorithm>
+
 #include "net/http/http_header.h"
 
 namespace exactsplit {
@@ -52,7 +54,11 @@ class Exchange {
   asio::awaitable<bool> serve_request() {
     try {
       co_await read_header();
-      if (std::optional<HttpResponse> refusal = check_request()) {
+      find_route();
+      std::optional<HttpResponse> refusal;
+      if (!is_public_route() && !has_worker_credentials()) refusal = co_await authorize_client();
+      if (!refusal) refusal = check_request();
+      if (refusal) {
         response_ = std::move(*refusal);
       } else {
         co_await read_body();
@@ -63,8 +69,8 @@ class Exchange {
     }
     release_body();
     // An untrusted client must not learn whether a token or a route is valid.
-    if (!connection_.is_trusted && !is_public_route()) throw_refused("received plaintext, expected TLS");
-    const bool is_keep_alive = header_.is_keep_alive && connection_.is_trusted && response_.status < 400 &&
+    if (!is_secure() && !is_public_route()) throw_refused("received plaintext, expected TLS");
+    const bool is_keep_alive = header_.is_keep_alive && is_secure() && response_.status < 400 &&
                                (header_.accepts_chunks || !response_.read_chunk);
     co_await write_response(is_keep_alive);
     co_return is_keep_alive;
@@ -72,6 +78,19 @@ class Exchange {
 
  private:
   [[nodiscard]] bool is_public_route() const { return route_ != nullptr && !route_->requires_token; }
+
+  [[nodiscard]] bool is_secure() const { return connection_.trust != ClientTrust::kNone; }
+
+  [[nodiscard]] std::string get_bearer_token() const {
+    constexpr std::string_view kScheme = "Bearer ";
+    return header_.authorization.starts_with(kScheme) ? header_.authorization.substr(kScheme.size()) : "";
+  }
+
+  [[nodiscard]] bool has_worker_credentials() const {
+    return header_.request.is_trusted && std::ranges::any_of(state_.worker_tokens, [this](const std::string& token) {
+             return are_secrets_equal(get_bearer_token(), token);
+           });
+  }
 
   asio::awaitable<void> read_header() {
     const Clock::time_point deadline = Clock::now() + kHttpIdleTimeout;
@@ -84,17 +103,28 @@ class Exchange {
     header_ = std::move(*header);
   }
 
-  std::optional<HttpResponse> check_request() {
+  void find_route() {
     HttpRequest& request = header_.request;
     const auto route =
         std::ranges::find_if(state_.routes, [&](const auto& entry) { return match_route(entry, request); });
     route_ = route != state_.routes.end() ? &*route : nullptr;
-    request.is_trusted = connection_.is_trusted;
-    if (!is_public_route() &&
-        !(request.is_trusted && are_secrets_equal(header_.authorization, "Bearer " + state_.token))) {
-      return create_error_response(401,
-                                   "cannot authenticate request: expected the token of this cluster's credentials");
-    }
+    request.is_trusted = connection_.trust == ClientTrust::kTrusted;
+  }
+
+  asio::awaitable<std::optional<HttpResponse>> authorize_client() {
+    if (!is_secure() || !state_.authorizer) co_return create_unauthenticated_response();
+    check_active_request_count();
+    std::optional<HttpResponse> refusal;
+    const std::function call_authorizer = [&] {
+      refusal = state_.authorizer(header_.request, get_bearer_token(), route_ != nullptr ? route_->pattern : "");
+    };
+    co_await state_.handler_pool.run_function(call_authorizer);
+    if (!refusal && !header_.request.token_holder) throw_internal("cannot serve request: it has no token_holder");
+    co_return refusal;
+  }
+
+  [[nodiscard]] std::optional<HttpResponse> check_request() const {
+    const HttpRequest& request = header_.request;
     if (route_ == nullptr) {
       return create_error_response(404, fmt::format("cannot serve {} {}: no such route", request.method, request.path));
     }
@@ -110,7 +140,7 @@ class Exchange {
   // A connection that waits for the server is never closed for a new one, so these must not take all connections.
   void check_active_request_count() const {
     const size_t limit = state_.limits.max_connection_count / 4 * 3;
-    if (route_->requires_token && state_.handler_pool.get_running_count() >= limit) {
+    if (!is_public_route() && state_.handler_pool.get_running_count() >= limit) {
       throw_unavailable("cannot serve request: {} requests are running, which is the limit; retry later", limit);
     }
   }
@@ -223,7 +253,7 @@ class Exchange {
 }  // namespace
 
 asio::awaitable<void> serve_http_connection(HttpServerState& state, HttpConnection& connection) {
-  connection.is_trusted = co_await connection.stream.accept_client(state.tls_context, state.options.requires_tls);
+  connection.trust = co_await connection.stream.accept_client(state.tls_context, state.options.requires_tls);
   for (bool is_keep_alive = true; is_keep_alive;) {
     Exchange exchange(state, connection);
     is_keep_alive = co_await exchange.serve_request();

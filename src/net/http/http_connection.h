@@ -13,7 +13,7 @@ struct HttpConnection {
   explicit HttpConnection(TcpSocket socket) : stream(std::move(socket)) {}
 
   HttpStream stream;
-  bool is_trusted = false;          // See HttpStream::accept_client.
+  ClientTrust trust = ClientTrust::kNone;
   Bytes input;                      // Received and not yet parsed.
   uint64_t reserved_body_size = 0;  // Of the current request.
 };
@@ -21,10 +21,11 @@ struct HttpConnection {
 // What all connections of one HttpServer share. Only the server's thread uses it.
 struct HttpServerState {
   HttpServerState(const Credentials& credentials, const HttpServerOptions& server_options)
-      : options(server_options), token(credentials.token), tls_context(credentials) {}
+      : options(server_options), worker_tokens(credentials.list_accepted_tokens()), tls_context(credentials) {}
 
   HttpServerOptions options;
-  std::string token;
+  std::vector<std::string> worker_tokens;
+  HttpAuthorizer authorizer;
   TlsContext tls_context;
   HttpServerLimits limits;
   std::vector<HttpRoute> routes;

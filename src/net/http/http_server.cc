@@ -19,6 +19,11 @@ constexpr std::chrono::milliseconds kMinEvictionAge{100};
 
 }  // namespace
 
+HttpResponse create_unauthenticated_response() {
+  return create_error_response(
+      401, "cannot authenticate request: expected the token of this cluster's credentials or of a user");
+}
+
 class HttpServer::Implementation {
  public:
   Implementation(const std::string& listen_address, const Credentials& credentials, const HttpServerOptions& options)
@@ -31,6 +36,8 @@ class HttpServer::Implementation {
   [[nodiscard]] uint16_t get_port() const { return port_; }
 
   void add_route(HttpRoute route) { state_.routes.push_back(std::move(route)); }
+
+  void set_authorizer(HttpAuthorizer authorizer) { state_.authorizer = std::move(authorizer); }
 
   void start(HttpServerLimits limits) {
     state_.limits = std::move(limits);
@@ -105,6 +112,8 @@ HttpServer::~HttpServer() { stop(); }
 uint16_t HttpServer::get_port() const { return implementation_->get_port(); }
 
 void HttpServer::add_route(HttpRoute route) { implementation_->add_route(std::move(route)); }
+
+void HttpServer::set_authorizer(HttpAuthorizer authorizer) { implementation_->set_authorizer(std::move(authorizer)); }
 
 void HttpServer::start(HttpServerLimits limits) { implementation_->start(std::move(limits)); }
 

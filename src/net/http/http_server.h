@@ -19,6 +19,14 @@ struct HttpRoute {
   bool requires_token = true;  // Otherwise the route is also open to plain HTTP from any address.
 };
 
+// Decides on a request that lacks the workers' credentials, before its body is read. `bearer_token` and `route_pattern`
+// are empty if the request has none. Returns a refusal, or else sets request.token_holder. Runs like a handler.
+using HttpAuthorizer = std::function<std::optional<HttpResponse>(HttpRequest& request, const std::string& bearer_token,
+                                                                 const std::string& route_pattern)>;
+
+// Returns the response with status 401.
+HttpResponse create_unauthenticated_response();
+
 struct HttpServerOptions {
   bool requires_tls = false;  // Demand TLS from loopback clients too.
 };
@@ -33,9 +41,10 @@ struct HttpServerLimits {
   std::function<std::shared_ptr<void>(uint64_t size_bytes)> try_reserve_memory;
 };
 
-// An HTTP/1.1 server in which no thread waits for a client. One port serves mutual TLS to any client and plain HTTP
-// to loopback clients. It checks "Authorization: Bearer TOKEN" (401), the route (404) and Content-Length (411, 413)
-// before it reads a body, and answers those with create_error_response. Not thread-safe.
+// An HTTP/1.1 server in which no thread waits for a client. One port serves TLS to any client and plain HTTP
+// to loopback clients. Over TLS, the workers' token counts only with their certificate. It checks "Authorization:
+// Bearer TOKEN" (401), the route (404) and Content-Length (411, 413) before it reads a body, and answers those with
+// create_error_response. Not thread-safe.
 class HttpServer {
  public:
   // Binds `listen_address` (HOST:PORT; port 0 selects a free one). Throws kUnavailable if it cannot be bound.
@@ -44,8 +53,9 @@ class HttpServer {
 
   [[nodiscard]] uint16_t get_port() const;
 
-  // Call it before start.
+  // Call these before start. Without an authorizer, only the workers' credentials are accepted.
   void add_route(HttpRoute route);
+  void set_authorizer(HttpAuthorizer authorizer);
 
   // Starts serving on a background thread. Clients that connected earlier wait for it.
   void start(HttpServerLimits limits = {});

@@ -23,16 +23,20 @@ asio::awaitable<Result> HttpStream::run_operation(Operation operation, Clock::du
   co_return co_await std::move(operation)(asio::cancel_after(timeout_timer_, timeout, asio::deferred));
 }
 
-asio::awaitable<bool> HttpStream::accept_client(TlsContext& tls_context, bool requires_tls) {
+asio::awaitable<ClientTrust> HttpStream::accept_client(TlsContext& tls_context, bool requires_tls) {
   configure_socket(socket_, kTransferTimeout);
   socket_.non_blocking(true);
   char first_byte = 0;
   co_await run_operation<size_t>(socket_.async_receive(asio::buffer(&first_byte, 1), TcpSocket::message_peek),
                                  kHandshakeTimeout);
-  if (!detect_tls_client(socket_)) co_return is_plaintext_trusted(socket_, requires_tls);
+  if (!detect_tls_client(socket_))
+    co_return is_plaintext_trusted(socket_, requires_tls) ? ClientTrust::kTrusted : ClientTrust::kNone;
   tls_stream_.emplace(socket_, tls_context.create_session(TlsRole::kServer).release());
+  // Users have no certificate. One that is presented must still be valid.
+  SSL_set_verify(tls_stream_->native_handle(), SSL_VERIFY_PEER, nullptr);
   co_await run_operation<void>(tls_stream_->async_handshake(asio::ssl::stream_base::server), kHandshakeTimeout);
-  co_return true;
+  co_return SSL_get0_peer_certificate(tls_stream_->native_handle()) != nullptr ? ClientTrust::kTrusted
+                                                                               : ClientTrust::kEncrypted;
 }
 
 asio::awaitable<void> HttpStream::append_input(Bytes& destination, size_t max_size, Clock::time_point deadline) {

@@ -13,6 +13,12 @@
 
 namespace exactsplit {
 
+enum class ClientTrust {
+  kNone,       // Plaintext from another machine, or any plaintext if TLS is required.
+  kEncrypted,  // TLS without a client certificate.
+  kTrusted,    // TLS with a certificate of the cluster, or plaintext on loopback.
+};
+
 // An accepted socket with optional TLS and timeouts. Operations throw on failure, end of stream or timeout. Only one
 // may be pending. Not thread-safe: use it on the socket's thread.
 class HttpStream {
@@ -21,9 +27,8 @@ class HttpStream {
 
   explicit HttpStream(TcpSocket socket) : socket_(std::move(socket)) {}
 
-  // Waits for the first byte, and runs the TLS handshake if the client starts one. Returns whether the client is
-  // trusted: it has a certificate of the cluster, or is on loopback and not `requires_tls`.
-  asio::awaitable<bool> accept_client(TlsContext& tls_context, bool requires_tls);
+  // Waits for the first byte, and runs the TLS handshake if the client starts one.
+  asio::awaitable<ClientTrust> accept_client(TlsContext& tls_context, bool requires_tls);
 
   // Appends from 1 to `max_size` bytes to `destination`.
   asio::awaitable<void> append_input(Bytes& destination, size_t max_size, Clock::time_point deadline);

@@ -15,7 +15,7 @@ namespace exactsplit {
 // What all connections of one Transport share. Only `statistics` and `tls_context` change once its threads run.
 struct TransportState {
   TransportOptions options;
-  std::string token;
+  std::vector<std::string> tokens;  // All are accepted, and the first is presented.
   TlsContext tls_context;
   WorkerIdentity identity;
   TransportCallbacks callbacks;

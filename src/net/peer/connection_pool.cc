@@ -119,10 +119,11 @@ class ConnectionPool::OutboundConnection final : public Connection {
       co_await stream_.start_tls(state_.tls_context.create_session(TlsRole::kClient));
     }
 
-    const Frame request = encode_hello({state_.identity, peer_.incarnation, pool_.channel_}, state_.token, "");
+    const Frame request = encode_hello({state_.identity, peer_.incarnation, pool_.channel_}, state_.tokens.front(), "");
     co_await write_frames({&request, 1});
     const Frame reply = co_await read_frame(kHelloLimits);
-    is_peer_terminated_ = decode_hello(reply, state_.token, request.payload).sender.incarnation != peer_.incarnation;
+    is_peer_terminated_ =
+        decode_hello(reply, state_.tokens.front(), request.payload).sender.incarnation != peer_.incarnation;
     if (is_peer_terminated_) throw std::system_error(asio::error::connection_refused, "another incarnation answered");
   }
 

@@ -85,8 +85,12 @@ Frame encode_hello(const Hello& hello, ByteView token, ByteView request_mac) {
   return frame;
 }
 
+bool is_hello_authentic(const Frame& frame, ByteView token, ByteView request_mac) {
+  return are_secrets_equal(frame.payload, compute_hello_mac(frame.header, token, request_mac));
+}
+
 Hello decode_hello(const Frame& frame, ByteView token, ByteView request_mac) {
-  if (!are_secrets_equal(frame.payload, compute_hello_mac(frame.header, token, request_mac))) {
+  if (!is_hello_authentic(frame, token, request_mac)) {
     throw_refused("cannot authenticate peer: it has the token of another cluster");
   }
   ByteReader reader(frame.header);

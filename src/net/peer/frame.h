@@ -58,7 +58,10 @@ struct Hello {
 // a request, and the request's payload in a reply.
 Frame encode_hello(const Hello& hello, ByteView token, ByteView request_mac);
 
-// Throws kRefused unless the frame was encoded with the same `token` and `request_mac`.
+// Returns whether the frame was encoded with the same `token` and `request_mac`.
+bool is_hello_authentic(const Frame& frame, ByteView token, ByteView request_mac);
+
+// Throws kRefused unless is_hello_authentic.
 Hello decode_hello(const Frame& frame, ByteView token, ByteView request_mac);
 
 }  // namespace exactsplit

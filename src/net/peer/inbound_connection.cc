@@ -33,9 +33,11 @@ class InboundConnection final : public Connection {
     }
 
     const Frame request = co_await read_frame(kHelloLimits);
-    const Hello hello = decode_hello(request, state_.token, "");
+    const std::string& token =
+        is_hello_authentic(request, state_.tokens.front(), "") ? state_.tokens.front() : state_.tokens.back();
+    const Hello hello = decode_hello(request, token, "");
     const Frame reply =
-        encode_hello({state_.identity, hello.sender.incarnation, hello.channel}, state_.token, request.payload);
+        encode_hello({state_.identity, hello.sender.incarnation, hello.channel}, token, request.payload);
     co_await write_frames({&reply, 1});
     if (hello.receiver_incarnation != state_.identity.incarnation) co_return;
 

@@ -91,7 +91,7 @@ asio::awaitable<void> accept_connections(TransportState& state, EventLoops& loop
 class Transport::Implementation {
  public:
   Implementation(const std::string& listen_address, const Credentials& credentials, const TransportOptions& options)
-      : state{.options = options, .token = credentials.token, .tls_context = TlsContext(credentials)},
+      : state{.options = options, .tokens = credentials.list_accepted_tokens(), .tls_context = TlsContext(credentials)},
         loops(std::make_unique<EventLoops>(state, listen_address)),
         port(loops->acceptor.local_endpoint().port()) {}
 

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "common/hash.h"
 #include "net/tls/openssl.h"
 
 namespace exactsplit {
@@ -64,7 +65,9 @@ std::string capture_pem(const auto& write_pem) {
 }  // namespace
 
 void generate_certificates(Credentials& credentials) {
-  const CertifiedKey authority = generate_certified_key({.common_name = "exactsplit CA " + credentials.cluster_id,
+  // A rotation trusts two CAs, which some TLS clients distinguish only by name.
+  const std::string name = "exactsplit CA " + credentials.cluster_id + " " + encode_hex(generate_random_bytes(4));
+  const CertifiedKey authority = generate_certified_key({.common_name = name,
                                                          .serial_number = 1,
                                                          .extensions = {{NID_basic_constraints, "critical,CA:TRUE"},
                                                                         {NID_key_usage, "critical,keyCertSign"},

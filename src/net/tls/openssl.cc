@@ -28,10 +28,14 @@ bool are_secrets_equal(std::string_view left, std::string_view right) {
   return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
 
-CertificatePointer parse_certificate(const std::string& pem) {
-  CertificatePointer certificate(PEM_read_bio_X509(open_text(pem).get(), nullptr, refuse_passphrase, nullptr));
-  check_openssl(certificate != nullptr, "parse a certificate of the credentials");
-  return certificate;
+std::vector<CertificatePointer> parse_certificates(const std::string& pem) {
+  const BioPointer bio = open_text(pem);
+  std::vector<CertificatePointer> certificates;
+  do {
+    certificates.emplace_back(PEM_read_bio_X509(bio.get(), nullptr, refuse_passphrase, nullptr));
+    check_openssl(certificates.back() != nullptr, "parse a certificate of the credentials");
+  } while (BIO_eof(bio.get()) == 0);
+  return certificates;
 }
 
 KeyPointer parse_private_key(const std::string& pem) {

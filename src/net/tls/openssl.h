@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 // Ownership and error handling for OpenSSL's C interface.
 namespace exactsplit {
@@ -28,8 +29,8 @@ void check_openssl(bool is_success, std::string_view operation);
 // Compares in a time that depends only on the sizes.
 bool are_secrets_equal(std::string_view left, std::string_view right);
 
-// Both throw kRefused for malformed PEM.
-CertificatePointer parse_certificate(const std::string& pem);
+// Both throw kRefused for malformed PEM. The first returns at least one certificate.
+std::vector<CertificatePointer> parse_certificates(const std::string& pem);
 KeyPointer parse_private_key(const std::string& pem);
 
 }  // namespace exactsplit

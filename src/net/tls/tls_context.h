@@ -9,8 +9,8 @@ namespace exactsplit {
 
 enum class TlsRole { kClient, kServer };
 
-// Makes `context` use TLS 1.3 with AES-128-GCM, present the cluster's certificate, and require one from the cluster's
-// CA. Throws kRefused if the certificates or the key are invalid.
+// Makes `context` use TLS 1.3 with AES-128-GCM, present the certificate if `credentials` have one, and require one from
+// their CAs. Throws kRefused if the certificates or the key are invalid.
 void configure_tls_context(SSL_CTX* context, const Credentials& credentials);
 
 // Creates mutual TLS sessions. It initializes OpenSSL on first use, so a loopback cluster does not pay for it.

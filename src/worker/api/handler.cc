@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "common/canonical_json.h"
+#include "worker/api/access_rules.h"
 #include "worker/runtime/log.h"
 #include "worker/runtime/not_found_error.h"
 
@@ -10,7 +11,7 @@ namespace exactsplit {
 
 std::function<HttpResponse(const HttpRequest&)> bind_handler(ApiContext& context, Handler handler,
                                                              std::optional<uint64_t> body_copy_count) {
-  return [&context, handler, body_copy_count](const HttpRequest& request) {
+  return [&context, handler = std::move(handler), body_copy_count](const HttpRequest& request) {
     try {
       const auto reservation =
           body_copy_count ? reserve_document_memory(context, request.body, *body_copy_count) : nullptr;
@@ -19,6 +20,8 @@ std::function<HttpResponse(const HttpRequest&)> bind_handler(ApiContext& context
       // Without a path parameter, the request body cited the missing object.
       return create_error_response(request.path_parameters.empty() ? 400 : 404, error.what());
     } catch (const Error& error) {
+      if (error.get_cause() == ErrorCause::kForbidden)
+        return deny_request(context, request, create_error_response(403, error.what()));
       if (error.get_kind() == ErrorKind::kInternal)
         log_error({}, "{} {}: {}", request.method, request.path, error.what());
       throw;

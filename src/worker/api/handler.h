@@ -8,10 +8,11 @@
 
 namespace exactsplit {
 
-using Handler = HttpResponse (*)(ApiContext&, const HttpRequest&);
+using Handler = std::function<HttpResponse(ApiContext&, const HttpRequest&)>;
 
-// Returns a route handler that calls `handler`, and responds to NotFoundError with 404. It first reserves
-// the memory of `body_copy_count` parsed copies of the request body. With std::nullopt, that is left to `handler`.
+// Returns a route handler that calls `handler`, and responds to NotFoundError with 404 and to kForbidden with 403. It
+// first reserves the memory of `body_copy_count` parsed copies of the request body. With std::nullopt, that is left to
+// `handler`.
 std::function<HttpResponse(const HttpRequest&)> bind_handler(
     ApiContext& context, Handler handler, std::optional<uint64_t> body_copy_count = kDefaultBodyCopyCount);
 

@@ -3,6 +3,7 @@
 #include "common/reading_scope.h"
 #include "common/release.h"
 #include "model/json_field.h"
+#include "worker/api/access_rules.h"
 #include "worker/api/handler.h"
 #include "worker/api/replication_routes.h"
 #include "worker/api/request_memory.h"
@@ -26,27 +27,28 @@ CrashingVersions load_crashing_versions(ApiContext& context, const std::string& 
   return find_crashing_versions(crashes, context.services.worker_directory.list_workers({}));
 }
 
-HttpResponse build_inventory_response(ApiContext& context, const nlohmann::json& job_document) {
+nlohmann::json build_inventory_summary(ApiContext& context, const nlohmann::json& job_document) {
   FileListMemory memory = create_file_list_memory(context);
   const std::shared_ptr<const Inventory> inventory = build_requested_inventory(context, job_document, memory);
-  return create_json_response(
-      {{"digest", inventory->digest}, {"file_count", inventory->files.size()}, {"row_count", inventory->row_count}});
+  return {{"digest", inventory->digest}, {"file_count", inventory->files.size()}, {"row_count", inventory->row_count}};
 }
 
 HttpResponse create_inventory(ApiContext& context, const HttpRequest& request) {
   check_serving(context);
-  const auto document = std::make_shared<const nlohmann::json>(parse_strict_json(request.body, "request"));
-  const JsonField root(*document, "request");
+  const nlohmann::json document = parse_strict_json(request.body, "request");
+  const JsonField root(document, "request");
   root.check_keys({"job"});
-  const auto response = std::make_shared<HttpResponse>();
+  const auto job =
+      std::make_shared<const nlohmann::json>(authorize_inventory(request, root.get_member("job").get_json()));
+  const auto summary = std::make_shared<nlohmann::json>();
   try {
-    run_unless_blocked(context, parse_job(root.get_member("job").get_json()).input, [&context, document, response] {
-      *response = build_inventory_response(context, document->at("job"));
-    });
+    run_unless_blocked(context, parse_job(*job).input,
+                       [&context, job, summary] { *summary = build_inventory_summary(context, *job); });
   } catch (const BlockedInputError& error) {
     return create_early_error_response(error, error.blocked_call);
   }
-  return std::move(*response);
+  add_request_owner(context, request, "inventories/" + summary->at("digest").get<std::string>());
+  return create_json_response(*summary);
 }
 
 HttpResponse store_listing(ApiContext& context, const HttpRequest& request) {

@@ -11,6 +11,7 @@
 #include "step/job_context.h"
 #include "step/program_traits.h"
 #include "store/unreadable_object.h"
+#include "worker/api/access_rules.h"
 #include "worker/api/apply_submission.h"
 #include "worker/api/handler.h"
 #include "worker/api/job_status.h"
@@ -23,6 +24,7 @@
 #include "worker/api/unconfirmed_status.h"
 #include "worker/engine/apply_outcome.h"
 #include "worker/inventory/inventory_service.h"
+#include "worker/job_store/audit_log.h"
 #include "worker/job_store/job_store.h"
 #include "worker/runtime/log.h"
 #include "worker/runtime/not_found_error.h"
@@ -59,14 +61,13 @@ JobRecord parse_submission(ByteView body) {
   }
   if (const auto priority = submission.find_member("priority"))
     record.priority = static_cast<JobPriority>(priority->get_name_index(kPriorityNames));
-  record.id = create_job_id(record.request_id);
   if (!record.request_id.empty()) record.request_digest = compute_sha256(body);
   return record;
 }
 
 // Throws kRefused for every error that can be found without reading the input. Sets record.output_volume and
 // record.archive_uri.
-void validate_submission(ApiContext& context, JobRecord& record, SubmissionMemory& memory) {
+void validate_submission(ApiContext& context, const HttpRequest& request, JobRecord& record, SubmissionMemory& memory) {
   const Job job = parse_job(record.job_document);
   check_grouped_literals(record.job_document, job);
   // Of a job that freezes its edges, all input is read anyway.
@@ -78,7 +79,7 @@ void validate_submission(ApiContext& context, JobRecord& record, SubmissionMemor
   auto manifest = job.manifest ? memory.load_manifest(*job.manifest, ManifestContent::kWithoutEdges) : nullptr;
   validate_request(record.kind, record.parameters, job, manifest.get());
   manifest.reset();  // Releases its memory, which the policies' manifests may need.
-  check_submitted_policies(context, record.parameters, memory);
+  check_submitted_policies(context, request, record.parameters, memory);
   if (const ProgramTraits& traits = get_program_traits(record.kind);
       traits.writes_output || (traits.moves_blocks && record.parameters.contains("output")))
     record.output_volume = validate_apply_output(context, job, record.parameters.at("output"));
@@ -134,7 +135,8 @@ nlohmann::json describe_listed_job(ApiContext& context, const std::string& job_i
   }
 }
 
-HttpResponse create_repetition_response(ApiContext& context, const JobRecord& stored) {
+HttpResponse create_repetition_response(ApiContext& context, const HttpRequest& request, const JobRecord& stored) {
+  authorize_job(request, stored);
   nlohmann::json status = describe_job(stored, context.services.job_store.load_outcome(stored).get());
   status["is_repeated"] = true;
   return create_json_response(status);
@@ -149,7 +151,7 @@ bool validate_unless_repeated(ApiContext& context, const HttpRequest& request, J
   if (may_repeat && job_store.probe_record(record.id) && job_store.repeat_submission(record)) return false;
   try {
     check_queue_memory(context, request.body);
-    validate_submission(context, record, memory);
+    validate_submission(context, request, record, memory);
     attach_listing(context, request, record);
     return true;
   } catch (const Error& error) {
@@ -162,6 +164,8 @@ HttpResponse accept_submission(ApiContext& context, const HttpRequest& request, 
   const ByteView body = request.body;
   JobStore& job_store = context.services.job_store;
   JobRecord record = parse_submission(body);
+  authorize_submission(context, request, record);
+  record.id = create_job_id(record.request_id, record.submitter);
   record.acceptor = context.options.identity.incarnation;
   record.submission_time_ms = get_unix_time_ms();
   record.release = get_release();
@@ -171,6 +175,7 @@ HttpResponse accept_submission(ApiContext& context, const HttpRequest& request, 
     const bool is_pinned = pin_table_snapshot(context, record, checksum);
     const auto start_job = [&] {
       ++context.accepted_job_count;
+      cache_job_owner(context, record);
       log_info(record.id, "accepted the job: kind={}", record.kind);
       context.engine.start_job(record.id, checksum, /*is_new=*/!is_pinned);
     };
@@ -184,18 +189,20 @@ HttpResponse accept_submission(ApiContext& context, const HttpRequest& request, 
   if (!job_store.has_outcome(*stored) && context.engine.load_members(*stored).empty()) {
     context.engine.start_job(record.id, stored->checksum, /*is_new=*/false);
   }
-  return create_repetition_response(context, *stored);
+  return create_repetition_response(context, request, *stored);
 }
 
 // Handles a submission that exceeds this worker's memory, as `refusal` states.
 HttpResponse handle_oversized_submission(ApiContext& context, const HttpRequest& request, const Error& refusal) {
   JobStore& job_store = context.services.job_store;
   const std::string request_id = scan_string_member(request.body, "request_id");
-  const auto stored =
-      request_id.empty() ? nullptr : job_store.load_record(create_job_id(request_id), RecordContent::kWithoutDocuments);
+  const auto stored = request_id.empty()
+                          ? nullptr
+                          : job_store.load_record(create_job_id(request_id, get_request_owner(request).name),
+                                                  RecordContent::kWithoutDocuments);
   if (stored && stored->request_digest == compute_sha256(request.body)) {
     job_store.complete_submission(*stored);
-    return create_repetition_response(context, *stored);
+    return create_repetition_response(context, request, *stored);
   }
   if (std::optional<HttpResponse> response = forward_submission(context, request)) return std::move(*response);
   if (!stored) throw Error(refusal);
@@ -228,7 +235,9 @@ Bytes format_job_batch(ApiContext& context, const std::vector<std::string>& job_
 }
 
 HttpResponse list_jobs(ApiContext& context, const HttpRequest& request) {
-  auto job_ids = context.services.job_store.list_jobs(get_query_integer(request, kLimitParameter));
+  const size_t limit = get_query_integer(request, kLimitParameter);
+  auto job_ids =
+      may_read_all(request) ? context.services.job_store.list_jobs(limit) : list_readable_jobs(context, request, limit);
   Bytes first_batch = format_job_batch(context, job_ids, 0);
   if (job_ids.size() <= kListingBatchSize) return {.body = std::move(first_batch)};
   return {.read_chunk = [&context, job_ids = std::move(job_ids), first_batch = std::move(first_batch),
@@ -300,16 +309,19 @@ HttpResponse get_report(ApiContext& context, const HttpRequest& request) {
 }
 
 HttpResponse post_cancellation(ApiContext& context, const HttpRequest& request) {
-  cancel_job(context, get_job_id(request), "a client cancelled the job");
+  cancel_job(context, get_job_id(request), "a client cancelled the job", get_request_owner(request).name);
   return create_json_response(describe_stored_job(context, get_job_id(request)));
 }
 
 }  // namespace
 
-void cancel_job(ApiContext& context, const std::string& job_id, const std::string& reason) {
+void cancel_job(ApiContext& context, const std::string& job_id, const std::string& reason,
+                const std::string& token_name) {
   const auto record = find_record(context, job_id, RecordContent::kWithoutPolicies);
   JobStore& job_store = context.services.job_store;
   if (!job_store.load_outcome(*record)) {
+    put_audit_entry(context.services.store, "cancellation", token_name,
+                    {{"job_id", job_id}, {"submitter", record->submitter}});
     const Outcome cancellation{.state = OutcomeState::kCancelled, .error = reason};
     const auto build_inventory = [&](const nlohmann::json& job_document) {
       IoTaskRunner task_runner;

@@ -3,6 +3,7 @@
 #include "model/manifest_description.h"
 #include "model/manifest_encoding.h"
 #include "store/content_object.h"
+#include "worker/api/access_rules.h"
 #include "worker/api/handler.h"
 #include "worker/api/request_memory.h"
 #include "worker/api/streamed_response.h"
@@ -84,9 +85,16 @@ StoredManifest find_manifest(ApiContext& context, const HttpRequest& request, Co
   return manifest;
 }
 
-HttpResponse list_manifests(ApiContext& context, const HttpRequest& /*request*/) {
+HttpResponse list_manifests(ApiContext& context, const HttpRequest& request) {
   std::map<std::string, int64_t> creation_times_ms;
-  for (const std::string& prefix : {std::string("manifests/"), kRetainedPrefix + "manifests/"}) {
+  // The time at which another user stored the same manifest is no part of the response.
+  std::vector<std::string> prefixes{"manifests/", kRetainedPrefix + "manifests/"};
+  if (!may_read_all(request)) {
+    prefixes.clear();
+    for (const Owner& owner : list_readable_owners(context, request))
+      prefixes.push_back(get_owner_prefix(owner) + "manifests/");
+  }
+  for (const std::string& prefix : prefixes) {
     for (const StoreEntry& entry : context.services.store.list(prefix)) {
       creation_times_ms.emplace(entry.key.substr(prefix.size()),
                                 entry.modification_time.time_since_epoch() / std::chrono::milliseconds(1));
@@ -127,14 +135,19 @@ HttpResponse export_encoded_manifest(ApiContext& context, const HttpRequest& req
   return response;
 }
 
-HttpResponse store_manifest(ApiContext& context, const Manifest& manifest) {
-  const std::string digest = manifest.compute_digest();
-  put_content_object(context.services.store, get_manifest_key(digest), encode_manifest(manifest));
+HttpResponse create_import_response(ApiContext& context, const HttpRequest& request, const std::string& digest) {
+  add_request_owner(context, request, get_manifest_key(digest));
   return create_json_response({{"digest", digest}});
 }
 
+HttpResponse store_manifest(ApiContext& context, const HttpRequest& request, const Manifest& manifest) {
+  const std::string digest = manifest.compute_digest();
+  put_content_object(context.services.store, get_manifest_key(digest), encode_manifest(manifest));
+  return create_import_response(context, request, digest);
+}
+
 HttpResponse import_manifest(ApiContext& context, const HttpRequest& request) {
-  return store_manifest(context, import_manifest_json(request.body));
+  return store_manifest(context, request, import_manifest_json(request.body));
 }
 
 std::optional<std::string> check_imported_manifest(ApiContext& context, ByteView bytes) {
@@ -156,10 +169,10 @@ HttpResponse import_encoded_manifest(ApiContext& context, const HttpRequest& req
   memory.add_bytes(request.body.size());  // put_content_object holds one copy at a time.
   if (digest) {
     put_content_object(context.services.store, get_manifest_key(*digest), request.body);
-    return create_json_response({{"digest", *digest}});
+    return create_import_response(context, request, *digest);
   }
   memory.add_bytes(kMaxDecodedBytesPerByte * request.body.size());
-  return store_manifest(context, decode_untrusted_manifest(request.body));
+  return store_manifest(context, request, decode_untrusted_manifest(request.body));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "common/canonical_json.h"
 #include "common/hash.h"
 #include "model/json_field.h"
+#include "worker/api/access_rules.h"
 #include "worker/api/handler.h"
 #include "worker/replication/holder_routes.h"
 
@@ -12,6 +13,20 @@ namespace {
 constexpr uint64_t kMaxCopyCount = 1000;
 constexpr std::chrono::milliseconds kWaitTime{500};
 
+HttpResponse poll_replication(Replicator& replicator, ApiContext& context, const HttpRequest& request) {
+  check_serving(context);
+  const nlohmann::json document = parse_strict_json(request.body, "request");
+  const JsonField root(document, "request");
+  root.check_keys({"job", "copy_count", "request_id"});
+  const nlohmann::json status =
+      replicator.poll_replication(authorize_inventory(request, root.get_member("job").get_json()),
+                                  root.get_member("copy_count").get_integer(1, kMaxCopyCount),
+                                  compute_sha256(root.get_member("request_id").get_string()), kWaitTime);
+  if (status.contains("digest"))
+    add_request_owner(context, request, "inventories/" + status.at("digest").get<std::string>());
+  return create_json_response(status);
+}
+
 }  // namespace
 
 std::unique_ptr<Replicator> add_replication_routes(HttpServer& server, ApiContext& context) {
@@ -20,17 +35,8 @@ std::unique_ptr<Replicator> add_replication_routes(HttpServer& server, ApiContex
   auto replicator = std::make_unique<Replicator>(
       InspectionPool(context.services.worker_directory, context.peer_client), context.services.inventory_service,
       std::bind_front(build_requested_inventory, std::ref(context)), create_memory);
-  const auto poll_replication = [&context, &replicator = *replicator](const HttpRequest& request) {
-    check_serving(context);
-    const auto reservation = reserve_document_memory(context, request.body, kDefaultBodyCopyCount);
-    const nlohmann::json document = parse_strict_json(request.body, "request");
-    const JsonField root(document, "request");
-    root.check_keys({"job", "copy_count", "request_id"});
-    return create_json_response(replicator.poll_replication(
-        root.get_member("job").get_json(), root.get_member("copy_count").get_integer(1, kMaxCopyCount),
-        compute_sha256(root.get_member("request_id").get_string()), kWaitTime));
-  };
-  server.add_route({"POST", "/v1/replications", poll_replication});
+  server.add_route(
+      {"POST", "/v1/replications", bind_handler(context, std::bind_front(poll_replication, std::ref(*replicator)))});
   return replicator;
 }
 

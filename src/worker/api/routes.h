@@ -6,7 +6,10 @@
 #include <mutex>
 
 #include "net/http/http_server.h"
+#include "worker/access/denial_quota.h"
+#include "worker/access/token_registry.h"
 #include "worker/engine/job_engine.h"
+#include "worker/runtime/lru_cache.h"
 
 namespace exactsplit {
 
@@ -26,6 +29,9 @@ struct ApiContext {
   std::atomic<uint64_t> accepted_job_count = 0;
   std::mutex policy_search_mutex;
   std::map<std::string, std::shared_future<void>> policy_searches;  // Those that are running, by their query.
+  TokenRegistry token_registry{services.store, cluster_id};
+  DenialQuota denial_quota;
+  LruCache<Owner> job_owners{uint64_t{256} << 10};  // By job id.
 };
 
 // Each adds one group of the routes in docs/api.md.
@@ -35,9 +41,12 @@ void add_manifest_routes(HttpServer& server, ApiContext& context);
 void add_inventory_routes(HttpServer& server, ApiContext& context);
 void add_prepared_routes(HttpServer& server, ApiContext& context);
 void add_worker_routes(HttpServer& server, ApiContext& context);
+void add_user_routes(HttpServer& server, ApiContext& context);  // Also sets the server's authorizer.
 void add_metrics_route(HttpServer& server, ApiContext& context);
 
-// Stores a cancellation with the message `reason` unless the job has an outcome, and stops the job.
-void cancel_job(ApiContext& context, const std::string& job_id, const std::string& reason);
+// Stores a cancellation with the message `reason` unless the job has an outcome, and stops the job. The audit log names
+// `token_name`.
+void cancel_job(ApiContext& context, const std::string& job_id, const std::string& reason,
+                const std::string& token_name = "");
 
 }  // namespace exactsplit

@@ -23,7 +23,8 @@ void run_unless_blocked(ApiContext& context, const JobInput& input, std::functio
 }
 
 void attach_listing(ApiContext& context, const HttpRequest& request, JobRecord& record) {
-  const auto input = std::make_shared<const JobInput>(parse_job(record.job_document).input);
+  const auto input = std::make_shared<JobInput>(parse_job(record.job_document).input);
+  if (!record.input_prefixes.empty()) input->allowed_prefixes = record.input_prefixes;
   if (input->inventory || !has_plain_paths(*input)) return;
   InventoryService& service = context.services.inventory_service;
   if (const auto parameter = request.query.find("listing"); parameter != request.query.end()) {
@@ -40,7 +41,9 @@ void attach_listing(ApiContext& context, const HttpRequest& request, JobRecord& 
     });
     record.listing = *token;
   } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kRefused || error.get_cause() == ErrorCause::kMemoryLimit) throw;
+    if (error.get_kind() != ErrorKind::kRefused || error.get_cause() == ErrorCause::kMemoryLimit ||
+        error.get_cause() == ErrorCause::kForbidden)
+      throw;
     record.listing_refusal = error.what();
   }
 }
@@ -51,6 +54,7 @@ bool pin_table_snapshot(ApiContext& context, const JobRecord& record, uint64_t r
   const ListingToken token = parse_listing_token(record.listing);
   if (!token.digest.empty() || !decode_path_listing(token.content).is_table) return false;
   const auto stored = std::make_shared<JobRecord>(JobRecord{.id = record.id,
+                                                            .input_prefixes = record.input_prefixes,
                                                             .job_document = record.job_document,
                                                             .release = record.release,
                                                             .listing = record.listing,
@@ -67,6 +71,7 @@ bool pin_table_snapshot(ApiContext& context, const JobRecord& record, uint64_t r
   } catch (const BlockedInputError&) {
     throw;
   } catch (const Error& error) {
+    if (error.get_cause() == ErrorCause::kForbidden) throw;
     log_info(record.id, "cannot pin the table's snapshot at submission: {}", error.what());
     return false;
   }

@@ -12,6 +12,7 @@
 #include "step/program_traits.h"
 #include "store/content_object.h"
 #include "store/unreadable_object.h"
+#include "worker/api/access_rules.h"
 #include "worker/api/handler.h"
 #include "worker/api/request_memory.h"
 #include "worker/api/streamed_response.h"
@@ -109,12 +110,20 @@ void run_shared_search(ApiContext& context, const PolicyQuery& query) {
   result.get();
 }
 
-bool has_manifest(ApiContext& context, const std::string& digest) {
-  return get_content_object_size(context.services.store, get_manifest_key(digest)).has_value();
+bool has_manifest(ApiContext& context, const HttpRequest& request, const std::string& digest) {
+  return may_read_manifest(context, request, digest) &&
+         get_content_object_size(context.services.store, get_manifest_key(digest)).has_value();
 }
 
-std::vector<PolicyEntry> find_policy_entries(ApiContext& context, const PolicyQuery& query) {
+std::vector<PolicyEntry> find_policy_entries(ApiContext& context, const HttpRequest& request,
+                                             const PolicyQuery& query) {
   PolicyListing listing = list_policy_entries(context.services.store, query.counts_digest);
+  if (!may_read_all(request)) {
+    // No token owns a job of an earlier release, so there is nothing to search.
+    std::erase_if(listing.entries,
+                  [&](const PolicyEntry& entry) { return !may_read_job(context, request, entry.job_id); });
+    return std::move(listing.entries);
+  }
   if (std::ranges::count(listing.entries, query.digest, &PolicyEntry::digest) > 0) return std::move(listing.entries);
   // Other entries cause a refusal, for which the marker is insufficient: an earlier release may have run a job since.
   if (listing.entries.empty() && listing.has_search_marker) return {};
@@ -131,21 +140,23 @@ HttpResponse get_policy_entries(ApiContext& context, const HttpRequest& request)
   };
   const PolicyQuery query{get_query_digest("digest"), get_query_digest("counts_digest"), get_query_digest("manifest")};
   nlohmann::json results = nlohmann::json::array();
-  for (const PolicyEntry& entry : find_policy_entries(context, query))
+  for (const PolicyEntry& entry : find_policy_entries(context, request, query))
     results.push_back({{"result_digest", entry.digest}, {"job_id", entry.job_id}});
-  return create_json_response({{"results", results}, {"has_manifest", has_manifest(context, query.manifest_digest)}});
+  return create_json_response(
+      {{"results", results}, {"has_manifest", has_manifest(context, request, query.manifest_digest)}});
 }
 
 }  // namespace
 
-void check_submitted_policies(ApiContext& context, const nlohmann::json& parameters, SubmissionMemory& memory) {
+void check_submitted_policies(ApiContext& context, const HttpRequest& request, const nlohmann::json& parameters,
+                              SubmissionMemory& memory) {
   for (const char* key : {"old_policy", "policy"}) {
     if (!parameters.contains(key)) continue;
     const Policy policy = parse_policy(parameters.at(key).dump());
     check_policy_counts(policy);
     const PolicyQuery query{compute_sha256(encode_policy(policy)), compute_counts_digest(policy), policy.manifest};
-    check_policy_origin(policy, find_policy_entries(context, query), [&] {
-      return has_manifest(context, policy.manifest) ? memory.load_manifest(policy.manifest) : nullptr;
+    check_policy_origin(policy, find_policy_entries(context, request, query), [&] {
+      return has_manifest(context, request, policy.manifest) ? memory.load_manifest(policy.manifest) : nullptr;
     });
   }
 }

@@ -7,10 +7,13 @@ namespace exactsplit {
 class SubmissionMemory;
 class HttpServer;
 struct ApiContext;
+struct HttpRequest;
 
 // Throws kRefused if a policy in a job's validated `parameters` contradicts its counts, or the store's result with
-// those counts, or its manifest in the store. Jobs that are already stored are not checked again.
-void check_submitted_policies(ApiContext& context, const nlohmann::json& parameters, SubmissionMemory& memory);
+// those counts, or its manifest in the store. Only objects that `request` may read count. Jobs that are already stored
+// are not checked again.
+void check_submitted_policies(ApiContext& context, const HttpRequest& request, const nlohmann::json& parameters,
+                              SubmissionMemory& memory);
 
 // Adds the route that gives a client the same evidence.
 void add_policy_route(HttpServer& server, ApiContext& context);

@@ -4,6 +4,7 @@
 
 #include "common/release.h"
 #include "input/cells/value_text.h"
+#include "worker/api/access_rules.h"
 #include "worker/api/handler.h"
 #include "worker/job_store/store_check.h"
 #include "worker/membership/data_directories.h"
@@ -27,7 +28,7 @@ HttpResponse list_workers(ApiContext& context, const HttpRequest& request) {
   return create_json_response({{"workers", workers}});
 }
 
-HttpResponse describe_self(ApiContext& context, const HttpRequest& /*request*/) {
+HttpResponse describe_self(ApiContext& context, const HttpRequest& request) {
   nlohmann::json worker = describe_worker(context.options.identity);
   const std::string& data_directory = context.options.storage.data_directory.native();
   worker.update({{"pid", getpid()},
@@ -38,6 +39,7 @@ HttpResponse describe_self(ApiContext& context, const HttpRequest& /*request*/) 
                  {"data_directory", is_valid_utf8(data_directory) ? data_directory : ""},
                  {"has_stale_lease", context.services.worker_directory.has_stale_lease()},
                  {"active_job_count", context.engine.get_statistics().active_job_count}});
+  if (!may_read_all(request)) worker.erase("active_job_count");
   return create_json_response(worker);
 }
 

@@ -10,6 +10,7 @@
 #include "input/dataset.h"
 #include "input/inventory/inventory.h"
 #include "input/io/cache_generation.h"
+#include "input/io/input_path.h"
 #include "jobs/memory/memory_demand.h"
 #include "model/policy.h"
 #include "step/program_traits.h"
@@ -60,8 +61,10 @@ std::shared_ptr<Dataset> DatasetLoader::create_dataset(const std::shared_ptr<con
   std::optional<Policy> policy;
   if (record->parameters.contains("policy")) policy = parse_policy(record->parameters["policy"].dump());
   const auto job = definition_.load_job();
+  const InputStorage storage =
+      confine_storage(resources_.options.storage, record->input_prefixes, record->output_prefixes);
   const auto open_dataset = [&](const std::vector<bool>& is_pruned) {
-    return std::make_shared<Dataset>(inventory, *job, resources_.options.storage, cache_, task_queue_,
+    return std::make_shared<Dataset>(inventory, *job, storage, cache_, task_queue_,
                                      policy ? &policy->settings : nullptr, is_pruned);
   };
   std::shared_ptr<Dataset> dataset = open_dataset({});

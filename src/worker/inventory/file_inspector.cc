@@ -9,6 +9,7 @@
 #include "input/inspection/table_inventory.h"
 #include "input/inventory/blocked_paths.h"
 #include "input/io/file_operation.h"
+#include "input/io/input_path.h"
 #include "input/listing/input_snapshot.h"
 #include "input/paths/file_uri.h"
 #include "worker/inventory/batch_inspection.h"
@@ -106,7 +107,7 @@ std::vector<std::string> fetch_column_order(const InputStorage& storage, const I
 
 PathView FileInspector::view_paths(const JobInput& input, FileListMemory& memory) const {
   if (const auto error = find_blocked_job_error(input)) throw Error(*error);
-  return view_plain_paths(input, "worker=" + pool_.get_identity().api_address, &memory);
+  return view_plain_paths(input, "worker=" + pool_.get_identity().api_address, &memory, storage_.data_directory);
 }
 
 Inventory FileInspector::build_inventory(const nlohmann::json& job_document, const PathView* view,
@@ -122,7 +123,9 @@ Inventory FileInspector::build_inventory(const nlohmann::json& job_document, con
   try {
     own_view = view_paths(input, memory);
   } catch (const Error& own_error) {
-    if (own_error.get_kind() != ErrorKind::kRefused || own_error.get_cause() == ErrorCause::kMemoryLimit) throw;
+    if (own_error.get_kind() != ErrorKind::kRefused || own_error.get_cause() == ErrorCause::kMemoryLimit ||
+        own_error.get_cause() == ErrorCause::kForbidden)
+      throw;
     std::optional<Error> error = own_error;
     const auto is_final = [](const Error& peer_error) { return peer_error.get_cause() == ErrorCause::kInputContent; };
     if (auto inventory = delegate_inventory(pool_, pool_.list_peers(), {.job = document}, memory, is_final, error))
@@ -162,38 +165,42 @@ Inventory FileInspector::build_viewed_inventory(const nlohmann::json& job_docume
 Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document, const PathListing* listing,
                                              TaskRunner& task_runner, FileListMemory& memory, bool lacks_files) const {
   const JobInput input = parse_job(job_document).input;
-  if (std::optional<Inventory> inventory = find_table_inventory(storage_, input, memory)) return std::move(*inventory);
+  const InputStorage storage = get_job_storage(job_document);
+  if (std::optional<Inventory> inventory = find_table_inventory(storage, input, memory)) return std::move(*inventory);
   std::vector<std::string> remote_paths = input.paths;
   std::erase_if(remote_paths, [](const std::string& path) { return is_plain_path(path) || is_local_uri(path); });
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {
-    return inspect_with_peers(storage_, pool_, job_document, input.csv, uris, statuses, task_runner);
+    return inspect_with_peers(storage, pool_, job_document, input.csv, uris, statuses, task_runner);
   };
   std::vector<InputFile> files;
   if (!remote_paths.empty())
-    files = pin_input_snapshot(remote_paths, storage_, input.reader_version, pin_files, {.memory = &memory});
+    files = pin_input_snapshot(remote_paths, storage, input.reader_version, pin_files, {.memory = &memory});
   if (listing != nullptr) {
     uint64_t size_bytes = estimate_file_list_memory(files);
     listing->visit_files([&](const ListedEntry& file) { size_bytes += estimate_file_memory(file.path); });
     memory.reserve_bytes(size_bytes);
     // Plain paths precede all URIs.
-    std::vector<InputFile> remote_files = std::exchange(
-        files, pin_listed_files(storage_, pool_, job_document, input, *listing, task_runner, lacks_files));
+    std::vector<InputFile> remote_files =
+        std::exchange(files, pin_listed_files(storage, pool_, job_document, input, *listing, task_runner, lacks_files));
     std::ranges::move(remote_files, std::back_inserter(files));
   }
-  check_table_file_list(storage_, files, input, memory);
-  std::vector<std::string> column_order =
-      fetch_column_order(storage_, pool_, job_document, files, input.reader_version);
+  check_table_file_list(storage, files, input, memory);
+  std::vector<std::string> column_order = fetch_column_order(storage, pool_, job_document, files, input.reader_version);
   LocalFiles local_files;
   if (std::ranges::any_of(input.paths, is_local_uri))
-    local_files = collect_local_files(storage_, pool_, job_document, input, files, memory);
+    local_files = collect_local_files(storage, pool_, job_document, input, files, memory);
   if (column_order.empty()) column_order = std::move(local_files.column_order);
-  check_no_duplicates(storage_, files, input.reader_version, task_runner);
+  check_no_duplicates(storage, files, input.reader_version, task_runner);
   try {
     return assemble_inventory(std::move(files), input, std::move(column_order));
   } catch (const Error& error) {
     if (local_files.unreachable_addresses.empty()) throw;
     throw_unreachable_holders(error.what(), local_files.unreachable_addresses);
   }
+}
+
+InputStorage FileInspector::get_job_storage(const nlohmann::json& job_document) const {
+  return confine_storage(storage_, job_document.at("input").value("allowed_prefixes", std::vector<std::string>()));
 }
 
 std::chrono::milliseconds FileInspector::get_stall_timeout() const {

@@ -53,6 +53,8 @@ class FileInspector {
   // Returns an error if a system call on a path of the result of `get_input` has been blocked for `timeout`.
   [[nodiscard]] static std::optional<Error> find_blocked_error(std::chrono::milliseconds timeout,
                                                                const std::function<JobInput()>& get_input);
+  // Returns the storage through which all of the job's files are listed and pinned.
+  [[nodiscard]] InputStorage get_job_storage(const nlohmann::json& job_document) const;
   [[nodiscard]] std::chrono::milliseconds get_stall_timeout() const;
 
   const InspectionPool pool_;

@@ -85,7 +85,7 @@ void FileInspector::add_routes(HttpServer& server, const FileListMemoryFactory& 
   add_request_route<InspectFilesRequest>(
       server, create_memory,
       [this](const InspectFilesRequest& request, FileListMemory& memory) {
-        return inspect_requested_files(request, storage_, memory);
+        return inspect_requested_files(request, get_job_storage(request.job), memory);
       },
       [this](const InspectFilesRequest& request) {
         return find_blocked_error(request.is_optional ? pool_.get_failure_timeout() : get_stall_timeout(), [&] {
@@ -95,7 +95,8 @@ void FileInspector::add_routes(HttpServer& server, const FileListMemoryFactory& 
   add_request_route<ColumnOrderRequest>(
       server, create_memory,
       [this](const ColumnOrderRequest& request, FileListMemory& /*memory*/) {
-        return read_column_order(storage_, {&request.file, 1}, parse_job(request.job).input.reader_version);
+        return read_column_order(get_job_storage(request.job), {&request.file, 1},
+                                 parse_job(request.job).input.reader_version);
       },
       [this](const ColumnOrderRequest& request) {
         return find_blocked_error(get_stall_timeout(),
@@ -104,13 +105,13 @@ void FileInspector::add_routes(HttpServer& server, const FileListMemoryFactory& 
   add_request_route<LiteralPathsRequest>(
       server, create_memory,
       [this](const LiteralPathsRequest& request, FileListMemory& /*memory*/) {
-        return list_literal_paths(parse_job(request.job).input, storage_);
+        return list_literal_paths(parse_job(request.job).input, get_job_storage(request.job));
       },
       find_blocked_path_error);
   add_request_route<HeldFilesRequest>(
       server, create_memory,
       [this](const HeldFilesRequest& request, FileListMemory& memory) {
-        return inspect_held_files(request, storage_, memory);
+        return inspect_held_files(request, get_job_storage(request.job), memory);
       },
       find_blocked_path_error);
 }

@@ -88,6 +88,7 @@ class LocalFileCollector {
         listing_denial_ = fmt::format("worker={}: {}", address, error.what());
         return {};
       }
+      if (error.get_cause() == ErrorCause::kForbidden) throw;
       if (error.get_kind() == ErrorKind::kRefused) throw_refused("worker={}: {}", address, error.what());
       log_warning({}, "cannot get the local:// files of worker={}: {}", address, error.what());
       const bool is_earlier_release = dynamic_cast<const EarlierReleaseError*>(&error) != nullptr;

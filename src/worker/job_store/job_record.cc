@@ -86,9 +86,10 @@ bool is_outcome_of(const Outcome& outcome, const JobRecord& record) {
          (outcome.state == OutcomeState::kCancelled && outcome.completion_time_ms >= record.submission_time_ms);
 }
 
-std::string create_job_id(const std::string& request_id) {
+std::string create_job_id(const std::string& request_id, const std::string& submitter) {
   if (request_id.empty()) return encode_hex(generate_random_bytes(kJobIdSize / 2));
-  return compute_sha256(request_id).substr(0, kJobIdSize);
+  // The separator occurs in no name, and in no request id, which is UTF-8.
+  return compute_sha256(submitter.empty() ? request_id : submitter + '\xff' + request_id).substr(0, kJobIdSize);
 }
 
 int64_t get_unix_time_ms() {

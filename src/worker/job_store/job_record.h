@@ -14,6 +14,7 @@
 #include "common/worker_identity.h"
 #include "model/job.h"
 #include "store/object_reader.h"
+#include "worker/job_store/owner_index.h"
 
 namespace exactsplit {
 
@@ -56,6 +57,8 @@ struct JobRecord {
   uint64_t checksum = 0;
   // The estimate_json_memory of the policies that `parameters` lacks because they are too large. Not stored.
   uint64_t omitted_policy_bytes = 0;
+
+  [[nodiscard]] Owner get_owner() const { return {submitter, input_prefixes}; }
 };
 
 enum class OutcomeState { kSucceeded, kRefused, kCancelled, kFailed };
@@ -97,8 +100,8 @@ bool have_same_request(const JobRecord& first, const JobRecord& second);
 // job that was lost in a restore.
 bool is_outcome_of(const Outcome& outcome, const JobRecord& record);
 
-// Returns 24 hexadecimal digits: a function of `request_id`, or random if it is empty.
-std::string create_job_id(const std::string& request_id);
+// Returns 24 hexadecimal digits: a function of both arguments, or random if `request_id` is empty.
+std::string create_job_id(const std::string& request_id, const std::string& submitter = "");
 
 int64_t get_unix_time_ms();
 

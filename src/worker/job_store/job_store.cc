@@ -14,6 +14,7 @@
 #include "store/content_object.h"
 #include "store/object_format.h"
 #include "store/unreadable_object.h"
+#include "worker/job_store/audit_log.h"
 #include "worker/job_store/job_batch.h"
 #include "worker/job_store/job_index.h"
 #include "worker/job_store/store_check.h"
@@ -64,6 +65,16 @@ void visit_bundle_keys(const Outcome& outcome, const std::function<void(const st
   if (!outcome.details.contains("manifest")) return;
   run_concurrently([&] { visit_key(get_manifest_key(outcome.details.at("manifest").get<std::string>())); },
                    [&] { visit_key("inventories/" + outcome.inventory_digest); });
+}
+
+// Makes the job's submitter an owner of the objects that `outcome` names, or logs why it was denied.
+void record_access(Store& store, const JobRecord& record, const Outcome& outcome) {
+  if (record.submitter.empty()) return;
+  visit_bundle_keys(outcome, [&](const std::string& key) { put_owned_object(store, record.get_owner(), key); });
+  if (!outcome.details.contains("manifest") && !outcome.inventory_digest.empty())
+    put_owned_object(store, record.get_owner(), "inventories/" + outcome.inventory_digest);
+  if (outcome.cause == ErrorCause::kForbidden)
+    put_audit_entry(store, "denial", record.submitter, {{"job_id", record.id}, {"reason", outcome.error}});
 }
 
 uint64_t estimate_outcome_memory(ByteView bytes) {
@@ -160,6 +171,8 @@ bool JobStore::submit_job(const JobRecord& record, const std::function<void()>& 
   // What every record implies precedes it.
   reservation->check_capacity([&] {
     run_concurrently([&] { put_submission_time(store_, record.id, record.submission_time_ms); },
+                     [&] { put_submission_entry(store_, record); },
+                     [&] { put_owned_job(store_, record.get_owner(), {record.submission_time_ms, record.id}); },
                      [&] {
                        if (!record.release.empty()) block_earlier_releases(store_, record.id, checksum);
                      });
@@ -190,6 +203,7 @@ bool JobStore::repeat_submission(const JobRecord& record) {
 void JobStore::complete_submission(const JobRecord& stored) {
   std::ignore = store_.open_encoded_object(kRecordPrefix + stored.id, ReadBarrier::kDurable);
   put_submission_time(store_, stored.id, stored.submission_time_ms);
+  put_owned_job(store_, stored.get_owner(), {stored.submission_time_ms, stored.id});
   if (!has_outcome(stored)) put_index_entry(pool_id_, stored);
 }
 
@@ -269,7 +283,8 @@ std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, O
       [&] {
         if (store_.probe_object(key)) stored = find_outcome(record, key);
       },
-      [&] { visit_bundle_keys(outcome, [this](const std::string& name) { retain_content_object(store_, name); }); });
+      [&] { visit_bundle_keys(outcome, [this](const std::string& name) { retain_content_object(store_, name); }); },
+      [&] { record_access(store_, record, outcome); });
   if (!stored) {
     if (outcome.details.contains("manifest")) mark_save(record, outcome);
     const Bytes bytes = encode_outcome(outcome);
@@ -465,6 +480,7 @@ void JobStore::restore_index_entry(const JobRecord& record) {
 nlohmann::json JobStore::complete_job_document(const JobRecord& record) {
   nlohmann::json document = record.job_document;
   nlohmann::json& input = document.at("input");
+  if (!record.input_prefixes.empty()) input["allowed_prefixes"] = record.input_prefixes;
   if (record.default_reader_version != 0) {
     input.emplace("reader_version", record.default_reader_version);
     return document;

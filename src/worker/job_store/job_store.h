@@ -109,7 +109,7 @@ class JobStore {
   // As load_record, but restores a record that a live backup has missed from the pool's index.
   std::shared_ptr<const JobRecord> load_or_restore_record(const std::string& job_id, RecordContent content);
 
-  // Returns record.job_document with the reading rules of the release that accepted the job.
+  // Returns record.job_document with the reading rules of the release that accepted the job, and its input_prefixes.
   nlohmann::json complete_job_document(const JobRecord& record);
 
   // Removes the steps/ objects and the index entry of a job that has an outcome, and the steps/ objects of one that has

@@ -53,7 +53,7 @@ const MonitoredPrefixes kProposalPrefixes{.reads = {"records/", "jobs/", "invent
 class Worker {
  public:
   explicit Worker(const WorkerOptions& options)
-      : credentials_(load_credentials(options.credentials_path)),
+      : credentials_(load_worker_credentials(options.credentials_path)),
         pool_id_(get_pool_id(credentials_.cluster_id, options.pool_name)),
         store_(monitor_store(open_cluster_store(options.store_uri, credentials_.cluster_id), kProposalPrefixes)),
         server_(options.listen_address, credentials_),
@@ -93,7 +93,7 @@ class Worker {
     transport_.start(options_.identity, {std::bind_front(&JobEngine::handle_frame, engine_.get()),
                                          std::bind_front(&JobEngine::handle_connection_failure, engine_.get())});
     for (const auto add_routes : {add_job_routes, add_trace_routes, add_manifest_routes, add_inventory_routes,
-                                  add_prepared_routes, add_worker_routes, add_metrics_route}) {
+                                  add_prepared_routes, add_worker_routes, add_user_routes, add_metrics_route}) {
       add_routes(server_, *api_);
     }
     object_relay_.add_routes(server_);

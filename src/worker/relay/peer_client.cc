@@ -81,8 +81,11 @@ void PeerClient::download_response(const WorkerIdentity& peer, const HttpRequest
 }
 
 HttpResponse PeerClient::forward_request(const WorkerIdentity& peer, const HttpRequest& request,
-                                         std::chrono::milliseconds processing_time) const {
-  HttpClient client(peer.api_address, credentials_, HttpClientOptions{timeout_});
+                                         std::chrono::milliseconds processing_time,
+                                         const std::optional<std::string>& user_token) const {
+  Credentials credentials = credentials_;
+  if (user_token) credentials.token = *user_token;
+  HttpClient client(peer.api_address, credentials, HttpClientOptions{timeout_});
   HttpResponse response = client.send_request(request, timeout_ + processing_time);
   check_authentication(peer, response);
   return response;

@@ -28,9 +28,11 @@ class PeerClient {
                          const std::function<void(ByteView)>& write_chunk,
                          std::chrono::milliseconds processing_time = {}) const;
 
-  // Sends `request` exactly once, on a new connection, and returns the response even if it reports an error.
+  // Sends `request` exactly once, on a new connection, and returns the response even if it reports an error. A
+  // `user_token` replaces the workers' token.
   [[nodiscard]] HttpResponse forward_request(const WorkerIdentity& peer, const HttpRequest& request,
-                                             std::chrono::milliseconds processing_time) const;
+                                             std::chrono::milliseconds processing_time,
+                                             const std::optional<std::string>& user_token) const;
 
  private:
   class IdleConnections;

@@ -38,5 +38,23 @@ TEST(CredentialsTest, DecodesWholeEncodingAndRefusesEveryTruncation) {
   }
 }
 
+TEST(CredentialsTest, RotationStepsSurviveEncodingAndAcceptAdjacentSteps) {
+  const Credentials original = generate_credentials();
+  Credentials previous = original;
+  for (const RotationStep step : {RotationStep::kAdd, RotationStep::kSwitch, RotationStep::kFinish}) {
+    const Credentials rotated = rotate_credentials(previous, step);
+    EXPECT_EQ(decode_credentials(encode_credentials(rotated)), rotated);
+    EXPECT_EQ(rotate_credentials(rotated, step), rotated);
+    EXPECT_THAT(rotated.list_accepted_tokens(), testing::Contains(previous.token));
+    EXPECT_THAT(previous.list_accepted_tokens(), testing::Contains(rotated.token));
+    const Credentials token_file = generate_token_file(rotated);
+    EXPECT_EQ(decode_credentials(encode_credentials(token_file)), token_file);
+    previous = rotated;
+  }
+  EXPECT_EQ(previous.cluster_id, original.cluster_id);
+  EXPECT_THAT(previous.list_accepted_tokens(), testing::ElementsAre(testing::Ne(original.token)));
+  EXPECT_THAT(previous.join_ca_certificates(), testing::Not(testing::HasSubstr(original.ca_certificate_pem)));
+}
+
 }  // namespace
 }  // namespace exactsplit

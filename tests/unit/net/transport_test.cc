@@ -157,6 +157,12 @@ TEST_P(TransportTest, RefusesWrongToken) {
   EXPECT_TRUE(receiver_.frames.empty());
 }
 
+TEST_P(TransportTest, RefusesTokenFileOfUser) {
+  TestPeer sender(3, options_, generate_token_file(get_test_credentials()));
+  EXPECT_FALSE(send_undeliverable_frame(sender, receiver_.identity));
+  EXPECT_TRUE(receiver_.frames.empty());
+}
+
 TEST_P(TransportTest, ContactsManyPeersAtOnce) {
   std::list<TestPeer> peers;
   for (Incarnation incarnation = 10; incarnation < 110; ++incarnation) peers.emplace_back(incarnation, options_);

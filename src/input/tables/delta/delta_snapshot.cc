@@ -147,7 +147,7 @@ TableSnapshot resolve_delta_snapshot(const InputStorage& storage, const std::str
                            fmt::format("its file {} is absent", quote_text(error.uri)));
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused || error.get_cause() == ErrorCause::kAccessDenied ||
-        error.get_cause() == ErrorCause::kMemoryLimit)
+        error.get_cause() == ErrorCause::kMemoryLimit || error.get_cause() == ErrorCause::kForbidden)
       throw;
     throw_invalid_table(uri, error.what());
   }

@@ -62,7 +62,9 @@ void IcebergFiles::read_file(std::string_view recorded_path, const std::function
   try {
     read(*reader);
   } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kRefused || error.get_cause() == ErrorCause::kMemoryLimit) throw;
+    if (error.get_kind() != ErrorKind::kRefused || error.get_cause() == ErrorCause::kMemoryLimit ||
+        error.get_cause() == ErrorCause::kForbidden)
+      throw;
     const std::string reason = error.what();
     throw_invalid(reason.find(uri) == std::string::npos ? fmt::format("in {}, {}", quote_text(uri), reason) : reason);
   }

@@ -174,7 +174,7 @@ IcebergMetadata read_iceberg_metadata(const InputStorage& storage, const std::st
     } catch (const FileListBusyError&) {
       throw;
     } catch (const Error& error) {
-      if (error.get_cause() == ErrorCause::kMemoryLimit) throw;
+      if (error.get_cause() == ErrorCause::kMemoryLimit || error.get_cause() == ErrorCause::kForbidden) throw;
       if (!search.may_have_active_writer() || std::chrono::steady_clock::now() + interval > deadline) throw;
     }
     std::this_thread::sleep_for(interval);
