@@ -517,6 +517,7 @@ components:
             fail_on_violation: {type: boolean, default: false, description: "apply: refuse a violated fraction constraint"}
             keys: {type: array, minItems: 1, items: {type: string}, description: "apply, required: columns to copy"}
             output: {type: string, description: "apply, required, and prepare: an absolute directory or an s3:// prefix"}
+        priority: {enum: [high, normal, low], default: normal}
         request_id: {type: string, minLength: 1, maxLength: 256}
         worker_count: {type: integer, minimum: 0, maximum: 65536, default: 0}
     Status:
@@ -525,6 +526,7 @@ components:
       properties:
         id: {type: string}
         kind: {type: string}
+        priority: {enum: [high, normal, low]}
         request_id: {type: string}
         submitter: {type: string, description: "The name of the submitter's token, or empty for the cluster's own credentials"}
         is_repeated: {type: boolean, description: Only in the response to a repeated submission}
