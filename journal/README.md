@@ -129,6 +129,8 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Refusing drift in `apply`](drift-refusal.md)
 - [The output units of apply](apply-output.md)
 - [SQL export](sql-export.md)
+- [SQL for PostgreSQL and Spark](sql-dialects.md)
+- [The Python client runs the program's commands](python-commands.md)
 - [The exported SQL owns its scan](sql-scan.md)
 - [The HTTP server](http-server.md)
 - [The trace](trace.md)

@@ -34,7 +34,7 @@ struct SqlEngine {
 };
 
 // For engines that check the types in every branch of a CASE. So it converts most cells through their text, by the
-// cell's type. It covers fewer types and filters than DuckDB's dialect, as docs/sql.md lists. See
+// cell's type. It covers fewer types and filters than DuckDB's dialect, as docs/cli.md lists. See
 // journal/sql-dialects.md.
 class PortableSqlDialect final : public SqlDialect {
  public:

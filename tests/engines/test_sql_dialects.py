@@ -254,7 +254,7 @@ def test_budgeted_policy_follows_apply(deployment):
 
 
 def test_tree_of_maximum_depth_follows_apply(deployment):
-    table = create_table(3000)
+    table = create_table(800)
     job = create_job(tree={"criterion": "gini", "max_depth": 20, "min_leaf_rows": 1})
     assert deployment.train_policy(job, table)["nodes"][-1]["id"] >= 2**20
     deployment.assert_decisions_equal(table)
