@@ -81,6 +81,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Teams](teams.md)
 - [The grid](grid.md)
 - [The grid on real machines](grid-on-machines.md)
+- [Where the time goes at full size](full-size.md)
 - [Blocks and the grid against release 0.5.0](blocks-against-release.md)
 - [Shuffling blocks with little room](block-room.md)
 - [Requests between members](member-exchange.md)
