@@ -6,8 +6,8 @@
 namespace exactsplit {
 
 // Packed bins that the calling thread will read soon. A burst of prefetches stalls the core, so the reader of a column
-// sets this before it calls a BinConsumer, which may take it and prefetch it between its own instructions. The reader
-// prefetches what remains. It changes only time.
+// sets this before it selects bins or calls a BinConsumer, which may take it and prefetch it between its own
+// instructions. The reader prefetches what remains. It changes only time.
 inline thread_local std::span<const std::byte> pending_prefetch;
 
 inline constexpr size_t kCacheLineSize = 64;

@@ -1,10 +1,14 @@
 #include "counting/row_selection.h"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 #include <utility>
 
+#include "counting/bit_planes.h"
 #include "counting/pending_prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -18,34 +22,69 @@ HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace {
 
-// Returns the 64 bits from `row` on. Those past the end of `mask` are arbitrary.
-HWY_INLINE uint64_t load_mask_bits(std::span<const uint64_t> mask, size_t row) {
-  const uint64_t next_word = mask[std::min(row / 64 + 1, mask.size() - 1)];
-  return mask[row / 64] >> row % 64 | next_word << 1 << (63 - row % 64);
+// Copies the bits from `first_row` on to `words`. Those past the end of `mask` are arbitrary.
+HWY_INLINE void align_mask(std::span<const uint64_t> mask, size_t first_row,
+                           std::span<uint64_t, kChunkWordCount> words) {
+  constexpr size_t kPrefetchedWordIndex = 4 * kChunkWordCount;
+  const uint64_t* source = &mask[first_row / kPlaneWordBits];
+  const size_t available_count = mask.size() - first_row / kPlaneWordBits;
+  std::array<uint64_t, kChunkWordCount + 1> last_words;
+  if (available_count < last_words.size()) {
+    last_words.fill(0);
+    std::copy_n(source, available_count, last_words.begin());
+    source = last_words.data();
+  } else if (available_count > kPrefetchedWordIndex + kChunkWordCount) {
+    hwy::Prefetch(source + kPrefetchedWordIndex);
+    hwy::Prefetch(source + kPrefetchedWordIndex + kChunkWordCount / 2);
+  }
+  const hn::CappedTag<uint64_t, kChunkWordCount> tag;
+  const int shift = static_cast<int>(first_row % kPlaneWordBits);
+  for (size_t index = 0; index < kChunkWordCount; index += hn::Lanes(tag)) {
+    const auto upper_bits = hn::ShiftLeftSame(hn::ShiftLeft<1>(hn::LoadU(tag, source + index + 1)), 63 - shift);
+    hn::StoreU(hn::Or(hn::ShiftRightSame(hn::LoadU(tag, source + index), shift), upper_bits), tag, &words[index]);
+  }
 }
 
+// Returns kLaneCount bits from bit `lane` on. One load replaces the shifts of a word.
+template <size_t kLaneCount>
+HWY_INLINE uint64_t load_lane_bits(const uint8_t* bytes, size_t lane) {
+  hwy::UnsignedFromSize<hwy::DivCeil(kLaneCount, 8)> bits = 0;
+  std::memcpy(&bits, bytes + lane / 8, sizeof(bits));
+  return bits >> lane % 8 & ((uint64_t{1} << kLaneCount) - 1);
+}
+
+// Meanwhile it prefetches pending_prefetch, which has at most 2 bytes for each value.
 template <typename Value>
 size_t compress_values(std::span<const uint64_t> mask, size_t first_row, std::span<const Value> values, Value* output) {
-  constexpr size_t kGroupSize = 64;
   const CompressTag<Value> tag;
   constexpr size_t kLaneCount = hn::MaxLanes(CompressTag<Value>());
   Value* end = output;
-  const auto append_lanes = [&](auto vector, uint64_t bits) HWY_ATTR {
-    bits &= (uint64_t{1} << kLaneCount) - 1;
-    hn::StoreU(compress_lanes(tag, vector, bits), tag, end);
-    end += hwy::PopCount(bits);
-  };
-  size_t index = 0;
-  for (; index + kGroupSize <= values.size(); index += kGroupSize) {
-    const uint64_t bits = load_mask_bits(mask, first_row + index);
-    HWY_UNROLL(16)
-    for (size_t lane = 0; lane < kGroupSize; lane += kLaneCount)
-      append_lanes(hn::LoadU(tag, &values[index + lane]), bits >> lane);
+  for (; !values.empty(); first_row += kChunkRowCount) {
+    const size_t count = std::min(values.size(), kChunkRowCount);
+    HWY_ALIGN std::array<uint64_t, kChunkWordCount> words;
+    align_mask(mask, first_row, words);
+    const auto append_lanes = [&](auto vector, uint64_t bits) HWY_ATTR {
+      hn::StoreU(compress_lanes(tag, vector, bits), tag, end);
+      end += hwy::PopCount(bits);
+    };
+    size_t index = 0;
+    const std::span<const std::byte> later_bytes = std::exchange(pending_prefetch, {});
+    const std::byte* line =
+        later_bytes.empty() ? reinterpret_cast<const std::byte*>(values.data()) : later_bytes.data();
+    const size_t step = later_bytes.size() / kChunkWordCount;
+    for (; index + kPlaneWordBits <= count; index += kPlaneWordBits, line += step) {
+      prefetch_to_level_2(line);
+      prefetch_to_level_2(line + kCacheLineSize);
+      const auto* const bytes = reinterpret_cast<const uint8_t*>(&words[index / kPlaneWordBits]);
+      HWY_UNROLL(16)
+      for (size_t lane = 0; lane < kPlaneWordBits; lane += kLaneCount)
+        append_lanes(hn::LoadU(tag, &values[index + lane]), load_lane_bits<kLaneCount>(bytes, lane));
+    }
+    uint64_t bits = index == count ? 0 : words[index / kPlaneWordBits] & ((uint64_t{1} << (count - index)) - 1);
+    for (; index < count; index += kLaneCount, bits >>= kLaneCount)
+      append_lanes(hn::LoadN(tag, &values[index], count - index), bits & ((uint64_t{1} << kLaneCount) - 1));
+    values = values.subspan(count);
   }
-  if (index == values.size()) return end - output;
-  uint64_t bits = load_mask_bits(mask, first_row + index) & ((uint64_t{1} << (values.size() - index)) - 1);
-  for (; index < values.size(); index += kLaneCount, bits >>= kLaneCount)
-    append_lanes(hn::LoadN(tag, &values[index], values.size() - index), bits);
   return end - output;
 }
 
@@ -73,11 +112,9 @@ std::span<const uint16_t> unpack_rows(const BinColumnView& column, Range rows, B
   return bins.first(std::min<size_t>(bins.size(), rows.size()));
 }
 
-void consume_and_prefetch(std::span<const uint16_t> bins, const BinConsumer& consume,
-                          std::span<const std::byte> bytes) {
-  pending_prefetch = bytes;
-  consume(bins);
-  prefetch_bytes(std::exchange(pending_prefetch, {}));
+// Returns the packed chunk to prefetch while that of `row` is processed.
+std::span<const std::byte> get_later_chunk(const BinColumnView& column, size_t row) {
+  return column.get_chunk_bytes(row + 3 * kChunkRowCount, row + 4 * kChunkRowCount);
 }
 
 }  // namespace
@@ -86,9 +123,10 @@ void read_all_bins(const BinColumnView& column, Range rows, const BinConsumer& c
   alignas(64) BinChunk chunk;
   while (!rows.empty()) {
     const std::span<const uint16_t> bins = unpack_rows(column, rows, chunk);
+    pending_prefetch = get_later_chunk(column, rows.begin);
     rows.begin += bins.size();
-    consume_and_prefetch(bins, consume,
-                         column.get_chunk_bytes(rows.begin + 2 * kChunkRowCount, rows.begin + 3 * kChunkRowCount));
+    consume(bins);
+    prefetch_bytes(std::exchange(pending_prefetch, {}));
   }
 }
 
@@ -139,18 +177,12 @@ void RowSelection::read_bins(const BinColumnView& column, Range column_rows, siz
   // Each call of `consume` has a fixed cost, so it gets the selected bins of several chunks.
   alignas(64) std::array<uint16_t, 2 * kChunkRowCount + kPaddingCount> buffer;
   size_t count = 0;
-  // While a batch is consumed, the next two are prefetched.
-  const size_t prefetched_row_count = kChunkRowCount * (1 + 2 * row_count_ / std::max<size_t>(1, selected_count_));
-  size_t prefetched_end = column_rows.begin;
   for (size_t row = column_rows.begin; row < column_rows.end;) {
     const std::span<const uint16_t> bins = unpack_rows(column, {row, column_rows.end}, chunk);
+    pending_prefetch = get_later_chunk(column, row);
     count += select_values(first_row + (row - column_rows.begin), bins, &buffer[count]).size();
     row += bins.size();
-    if (count < kChunkRowCount && row < column_rows.end) continue;
-    const size_t prefetched_begin = std::max(row, prefetched_end);
-    prefetched_end = std::min<size_t>(row + prefetched_row_count, column_rows.end);
-    consume_and_prefetch({buffer.data(), std::exchange(count, 0)}, consume,
-                         column.get_chunk_bytes(prefetched_begin, prefetched_end));
+    if (count >= kChunkRowCount || row == column_rows.end) consume({buffer.data(), std::exchange(count, 0)});
   }
 }
 
