@@ -107,21 +107,6 @@ HWY_INLINE Index* append_group_indices(std::span<const uint16_t> bins, const Off
 }
 #endif
 
-template <typename Index, typename Offset>
-HWY_INLINE Index* append_indices(std::span<const uint16_t> bins, const Offset* offsets, const CounterTables& tables,
-                                 Index* end) {
-  size_t row = 0;
-#if HWY_TARGET != HWY_SCALAR
-  if (tables.stride <= INT16_MAX && tables.run->max_offset <= INT16_MAX) {
-    row = hwy::RoundDownTo(bins.size(), kGroupSize);
-    end = tables.skipped_bin != kNoFrequentBin || tables.run->has_listed_rows
-              ? append_group_indices<true>(bins.first(row), offsets, tables, end)
-              : append_group_indices<false>(bins.first(row), offsets, tables, end);
-  }
-#endif
-  return append_row_indices(bins.subspan(row), offsets + row, tables.stride, tables.skipped_bin, end);
-}
-
 // Returns whether the counter wrapped. Compilers would add an instruction for the address.
 template <typename Counter>
 HWY_INLINE bool increment_counter(Counter& counter) {
@@ -134,68 +119,132 @@ HWY_INLINE bool increment_counter(Counter& counter) {
   return sizeof(Counter) == 1 && is_zero;
 }
 
-// Loads and stores limit the loop, so one load fetches two indices. Meanwhile it prefetches `next_offsets` and
-// pending_prefetch.
+// Increments the counters of the current run, and prefetches between its groups.
 template <typename Counter, typename Index>
-HWY_NOINLINE void increment_indices(std::span<const Index> indices, std::span<const std::byte> next_offsets,
-                                    CounterTables& tables) {
-  constexpr size_t kIndexBits = 8 * sizeof(Index);
-  const uint32_t base = (tables.run->base_index + 1) * tables.stride;
-  Counter* const counters = std::get<Counter*>(tables.counters) + base;
-  uint32_t* overflow_end = tables.overflow_end;
-  const auto increment_index = [&](size_t index) __attribute__((always_inline)) {
-    if (increment_counter(counters[index])) [[unlikely]]
-      *overflow_end++ = base + index;
-  };
-  const Index* next = indices.data();
-  const Index* const end = next + indices.size();
-  const uint32_t group_count = indices.size() / kGroupSize;
-  // A short batch is followed by the rest of its caller's bins.
-  const std::span<const std::byte> next_bins =
-      group_count < kMinPrefetchingGroupCount ? std::span<const std::byte>() : std::exchange(pending_prefetch, {});
-  const uint32_t offset_step = hwy::DivCeil<uint32_t, uint32_t>(next_offsets.size(), std::max(group_count, 1U));
-  const uint32_t bin_step = hwy::DivCeil<uint32_t, uint32_t>(next_bins.size(), std::max(group_count, 1U));
-  const std::byte* offset_line = next_offsets.data();
-  const std::byte* bin_line = next_bins.data();
-  for (; next + kGroupSize <= end; next += kGroupSize, offset_line += offset_step, bin_line += bin_step) {
-    hwy::Prefetch(offset_line);
-    for (size_t offset = 0; offset < bin_step; offset += kCacheLineSize) prefetch_to_level_2(bin_line + offset);
+class Incrementer {
+ public:
+  // It prefetches `later_offsets` and pending_prefetch over `group_count` groups.
+  HWY_INLINE Incrementer(const CounterTables& tables, uint32_t group_count, std::span<const std::byte> later_offsets)
+      : base_((tables.run->base_index + 1) * tables.stride),
+        counters_(std::get<Counter*>(tables.counters) + base_),
+        overflow_end_(tables.overflow_end),
+        offset_line_(later_offsets.data()),
+        offset_step_(hwy::DivCeil<uint32_t, uint32_t>(later_offsets.size(), std::max(group_count, 1U))) {
+    // A short batch is followed by the rest of its caller's bins.
+    if (group_count < kMinPrefetchingGroupCount) return;
+    const std::span<const std::byte> later_bins = std::exchange(pending_prefetch, {});
+    bin_line_ = later_bins.data();
+    bin_step_ = hwy::DivCeil<uint32_t, uint32_t>(later_bins.size(), group_count);
+  }
+
+  [[nodiscard]] uint32_t* get_overflow_end() const { return overflow_end_; }
+
+  HWY_INLINE void increment_index(size_t index) {
+    if (increment_counter(counters_[index])) [[unlikely]]
+      *overflow_end_++ = base_ + index;
+  }
+
+  // Loads and stores limit the loop, so one load fetches two indices.
+  HWY_INLINE void increment_group(const Index* indices) {
+    hwy::Prefetch(std::exchange(offset_line_, offset_line_ + offset_step_));
+    for (size_t offset = 0; offset < bin_step_; offset += kCacheLineSize) prefetch_to_level_2(bin_line_ + offset);
+    bin_line_ += bin_step_;
     HWY_UNROLL(16)
     for (size_t lane = 0; lane < kGroupSize; lane += 2) {
       hwy::UnsignedFromSize<2 * sizeof(Index)> pair = 0;
-      std::memcpy(&pair, next + lane, sizeof(pair));
+      std::memcpy(&pair, indices + lane, sizeof(pair));
       increment_index(static_cast<Index>(pair));
-      increment_index(pair >> kIndexBits);
+      increment_index(pair >> 8 * sizeof(Index));
     }
   }
-  for (; next < end; ++next) increment_index(*next);
-  tables.overflow_end = overflow_end;
+
+ private:
+  const uint32_t base_;
+  Counter* const counters_;
+  uint32_t* overflow_end_;
+  const std::byte* offset_line_;
+  const size_t offset_step_;
+  const std::byte* bin_line_ = nullptr;
+  size_t bin_step_ = 0;
+};
+
+template <typename Offset>
+std::span<const std::byte> get_later_offsets(const Offset* offsets, size_t count) {
+  return std::as_bytes(std::span(offsets + kMaxBatchSize, count));
+}
+
+template <typename Counter, typename Index>
+HWY_NOINLINE void increment_indices(std::span<const Index> indices, std::span<const std::byte> later_offsets,
+                                    CounterTables& tables) {
+  Incrementer<Counter, Index> incrementer(tables, indices.size() / kGroupSize, later_offsets);
+  const Index* next = indices.data();
+  const Index* const end = next + indices.size();
+  for (; next + kGroupSize <= end; next += kGroupSize) incrementer.increment_group(next);
+  for (; next < end; ++next) incrementer.increment_index(*next);
+  tables.overflow_end = incrementer.get_overflow_end();
   tables.increment_count += indices.size();
 }
 
-template <typename Index, typename Offset>
+#if HWY_TARGET != HWY_SCALAR
+// Counts whole groups without skipped rows. The vector units compute later indices during the increments.
+template <typename Counter, typename Index, typename Offset>
+HWY_NOINLINE void count_full_groups(std::span<const uint16_t> bins, const Offset* offsets, CounterTables& tables) {
+  constexpr size_t kLeadSize = 3 * kGroupSize;
+  HWY_ALIGN std::array<Index, 8 * kGroupSize> ring;
+  const CounterTables layout = tables;  // Increments cannot alias the copy.
+  Incrementer<Counter, Index> incrementer(tables, bins.size() / kGroupSize, get_later_offsets(offsets, bins.size()));
+  append_group_indices<false>(bins.first(std::min(kLeadSize, bins.size())), offsets, layout, ring.data());
+  for (size_t row = 0; row < bins.size(); row += kGroupSize) {
+    if (const size_t later_row = row + kLeadSize; later_row < bins.size()) [[likely]] {
+      append_group_indices<false>(bins.subspan(later_row, kGroupSize), offsets + later_row, layout,
+                                  &ring[later_row % ring.size()]);
+    }
+    incrementer.increment_group(&ring[row % ring.size()]);
+  }
+  tables.overflow_end = incrementer.get_overflow_end();
+  tables.increment_count += bins.size();
+}
+#endif
+
+template <typename Counter, typename Index, typename Offset>
 void count_batch(std::span<const uint16_t> bins, CounterTables& tables) {
   HWY_ALIGN std::array<Index, kMaxBatchSize + kGroupSize> buffer;
   const TableRun& run = *tables.run;
   const Offset* const offsets = std::get<const Offset*>(run.offsets) + (tables.position - run.positions.begin);
-  const std::span<const Index> indices(buffer.data(), append_indices(bins, offsets, tables, buffer.data()));
-  const auto next_offsets = std::as_bytes(std::span(offsets + kMaxBatchSize, bins.size()));
-  if (std::holds_alternative<uint8_t*>(tables.counters))
-    return increment_indices<uint8_t>(indices, next_offsets, tables);
-  increment_indices<uint32_t>(indices, next_offsets, tables);
+  Index* end = buffer.data();
+  size_t row = 0;
+#if HWY_TARGET != HWY_SCALAR
+  if (tables.stride <= INT16_MAX && run.max_offset <= INT16_MAX) {
+    row = hwy::RoundDownTo(bins.size(), kGroupSize);
+    if (tables.skipped_bin != kNoFrequentBin || run.has_listed_rows) {
+      end = append_group_indices<true>(bins.first(row), offsets, tables, end);
+    } else {
+      count_full_groups<Counter, Index>(bins.first(row), offsets, tables);
+    }
+  }
+#endif
+  end = append_row_indices(bins.subspan(row), offsets + row, tables.stride, tables.skipped_bin, end);
+  if (end != buffer.data())
+    increment_indices<Counter, Index>({buffer.data(), end}, get_later_offsets(offsets, bins.size()), tables);
+}
+
+template <typename Counter>
+void count_run_batch(std::span<const uint16_t> bins, CounterTables& tables) {
+  const TableRun& run = *tables.run;
+  if (std::holds_alternative<const uint16_t*>(run.offsets))
+    return count_batch<Counter, uint32_t, uint16_t>(bins, tables);
+  if (run.max_offset * tables.stride > UINT16_MAX) return count_batch<Counter, uint32_t, uint8_t>(bins, tables);
+  count_batch<Counter, uint16_t, uint8_t>(bins, tables);
 }
 
 void increment_counters(std::span<const uint16_t> bins, CounterTables& tables) {
   while (!bins.empty()) {
     if (tables.position == tables.run->positions.end) ++tables.run;
-    const TableRun& run = *tables.run;
-    const size_t count = std::min({bins.size(), kMaxBatchSize, run.positions.end - tables.position});
-    if (std::holds_alternative<const uint16_t*>(run.offsets)) {
-      count_batch<uint32_t, uint16_t>(bins.first(count), tables);
-    } else if (run.max_offset * tables.stride > UINT16_MAX) {
-      count_batch<uint32_t, uint8_t>(bins.first(count), tables);
+    const size_t count = std::min({bins.size(), kMaxBatchSize, tables.run->positions.end - tables.position});
+    if (std::holds_alternative<uint8_t*>(tables.counters)) {
+      count_run_batch<uint8_t>(bins.first(count), tables);
     } else {
-      count_batch<uint16_t, uint8_t>(bins.first(count), tables);
+      count_run_batch<uint32_t>(bins.first(count), tables);
     }
     bins = bins.subspan(count);
     tables.position += count;

@@ -55,14 +55,14 @@ constexpr uint32_t kMaxCopiedStride = 128;
 // With one more shard, row counts still fit in 32 bits.
 constexpr size_t kMaxHeldRowCount = size_t{1} << 31;
 
-// Returns a bin that at least an eighth of the first `bins` have, or kNoFrequentBin.
+// Returns a bin that at least a fifth of `bins` have, or kNoFrequentBin.
 uint32_t find_frequent_bin(std::span<const uint16_t> bins) {
-  constexpr size_t kSampleSize = 256;
+  constexpr size_t kMinSampleSize = 256;
   constexpr size_t kCandidateCount = 16;
-  if (bins.size() < kSampleSize) return kNoFrequentBin;
-  const auto count_rows = [=](uint16_t bin) { return std::ranges::count(bins.first<kSampleSize>(), bin); };
-  const uint16_t bin = std::ranges::max(bins.first<kCandidateCount>(), {}, count_rows);
-  return std::cmp_greater_equal(8 * count_rows(bin), kSampleSize) ? bin : kNoFrequentBin;
+  if (bins.size() < kMinSampleSize) return kNoFrequentBin;
+  const auto count_small_sample = [=](uint16_t bin) { return std::ranges::count(bins.first<kMinSampleSize>(), bin); };
+  const uint16_t bin = std::ranges::max(bins.first<kCandidateCount>(), {}, count_small_sample);
+  return std::cmp_greater_equal(5 * std::ranges::count(bins, bin), bins.size()) ? bin : kNoFrequentBin;
 }
 
 }  // namespace
