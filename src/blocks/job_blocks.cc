@@ -218,6 +218,14 @@ SharedBuffer JobBlocks::find_block(const BlockKey& key, BlockMemory memory) {
   return content;
 }
 
+bool JobBlocks::is_block_in_memory(const BlockKey& key) const {
+  return implementation_->cache.find_object<const Buffer>(get_cache_key(key)) != nullptr;
+}
+
+bool JobBlocks::would_spill_block(uint64_t size_bytes) const {
+  return !implementation_->is_persistent() && !implementation_->cache.can_keep_in_memory(size_bytes);
+}
+
 void JobBlocks::prefetch_block(const BlockKey& key) {
   Implementation& job = *implementation_;
   const CacheKey cache_key = get_cache_key(key);

@@ -62,6 +62,10 @@ class JobBlocks {
   // Returns the block, or null. Blocks while it is read, unless it was prefetched.
   [[nodiscard]] SharedBuffer find_block(const BlockKey& key, BlockMemory memory = BlockMemory::kKeep);
 
+  [[nodiscard]] bool is_block_in_memory(const BlockKey& key) const;
+  // Returns whether a new block would go to the disk alone, and only for this job.
+  [[nodiscard]] bool would_spill_block(uint64_t size_bytes) const;
+
   // Queues a read of the block if it is not in memory. Call it for all of the next task's blocks, in the order of use.
   void prefetch_block(const BlockKey& key);
   // Starts the queued reads together, as the next find_block from the disk would.

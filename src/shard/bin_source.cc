@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <deque>
 #include <optional>
 #include <utility>
@@ -15,6 +16,17 @@
 
 namespace exactsplit {
 namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Calls `function`, and adds its duration to `total_time`.
+template <typename Function>
+auto call_and_time(Clock::duration& total_time, Function function) {
+  const Clock::time_point start_time = Clock::now();
+  auto result = function();
+  total_time += Clock::now() - start_time;
+  return result;
+}
 
 uint64_t choose_binner_cache_bytes(const JobContext& context) {
   constexpr uint64_t kBytesPerThread = uint64_t{4} << 20;  // For the columns of its tile.
@@ -35,6 +47,12 @@ double estimate_cache_share(const JobContext& context) {
 
 // Returns whether the job's bins, and copies of them, leave most of the cache to others.
 bool has_few_bins(const JobContext& context) { return estimate_cache_share(context) <= 0.25; }
+
+bool may_be_disk_bound(const JobContext& context) {
+  constexpr double kMinBinBytes = 256 << 20;  // Of a member.
+  return estimate_bin_bytes(context) / context.cluster.worker_count >= kMinBinBytes && !has_few_bins(context) &&
+         !is_preparation(context);
+}
 
 // Reading such an input again takes a few milliseconds, so its blocks do not go to disk unless a job prepares them.
 bool is_small_input(const JobContext& context) {
@@ -90,6 +108,7 @@ BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
       sample_(std::move(sample)),
       state_prefix_(create_state_prefix(sample_)),
       is_caching_cheaper_(sample_.empty() && is_caching_cheaper(context)),
+      may_bypass_disk_(is_caching_cheaper_ && may_be_disk_bound(context)),
       fits_in_memory_(estimate_cache_share(context) <= 1),
       orders_(context),
       blocks_(context, orders_, is_small_input(context)),
@@ -175,6 +194,14 @@ bool BinSource::should_keep_block(const Piece& piece, const BlockColumn& column,
          blocks_.can_keep_block(piece, column);
 }
 
+bool BinSource::should_bypass_disk(const ShardPieces& shard, const BlockColumn& column) const {
+  if (!shard.was_read || !may_bypass_disk_) return false;
+  const std::string& name = column.column->name;
+  return bypass_.should_bypass(
+      shard.shard, name, [&] { return blocks_.needs_disk(shard.pieces.back(), column); },
+      [&] { return !context_.dataset->is_remote() && !context_.dataset->needs_fetch({{name, shard.shard}}); });
+}
+
 std::vector<Range> BinSource::list_missing_runs(const ShardPieces& shard, const PieceFilter& is_missing) {
   std::vector<Range> runs;
   for (size_t index = 0; index < shard.pieces.size(); ++index) {
@@ -223,6 +250,7 @@ void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& colum
       ignore_filtered_rows(context_, shard.shard, rows,
                            {.ignored_offsets = &unverified_offsets, .skips_row_groups = !is_preparation(context_)});
   InputBinner input(cache_, std::move(targets));
+  const Clock::time_point start_time = Clock::now();
   if (read.values != nullptr) {
     input.add_numbers(*read.values, NumericBinner(column.edges));
     if (is_ignored) unverified_offsets.insert(Range{0, rows.size()});
@@ -231,6 +259,9 @@ void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& colum
   } else {
     input.read_categories(context_, column, rows, is_ignored);
   }
+
+  if (read.values == nullptr) bypass_.record_input_read(rows.size(), Clock::now() - start_time);
+  if (rows == shard.shard) shard.was_read = true;
 
   // Only now has the read checked the files' versions.
   for (size_t index = read.indices.begin; index < read.indices.end; ++index) {
@@ -254,36 +285,75 @@ BinSource::BlockConsumer BinSource::create_inserter(const BlockColumn& column) c
   };
 }
 
+PieceBlock BinSource::adopt_block(const Piece& piece, const BlockColumn& column, const RowOrder* order, Buffer content,
+                                  bool is_complete, bool is_kept) const {
+  SharedBuffer shared_content;
+  if (is_kept) blocks_.insert_order(piece, order);
+  if (is_kept && is_complete) {
+    shared_content = blocks_.insert_block(piece, column, std::move(content), is_complete);
+  } else {
+    // The key of an incomplete block may meanwhile have that of a job with another filter.
+    if (is_kept)
+      blocks_.insert_block(piece, column, copy_to_buffer(cache_, {content.get_span<char>().data(), content.size()}),
+                           is_complete);
+    shared_content = std::make_shared<Buffer>(std::move(content));
+  }
+  return {Block(std::move(shared_content), piece.rows.size(), column.column->get_bin_count()), piece.rows,
+          RangeSet({0, piece.rows.size()})};
+}
+
 void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const BinOutput& output) const {
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   const BlockColumn stored = describe_column(column);
+  const bool is_bypassed = should_bypass_disk(*pieces, stored);
+  const auto is_kept = [&](const Piece& piece) { return !is_bypassed && should_keep_block(piece, stored, reuse); };
+  Clock::duration block_time{};
+
   std::optional<BinOutput> coarse_output;
   BlockCollector collector(output, /*may_collect=*/stored.column == &column);
-  InputRead read{.needs_block = [&](const Piece& piece) { return should_keep_block(piece, stored, reuse); },
-                 .consume_block = create_inserter(stored)};
-  while (read.indices.end < pieces->pieces.size()) {
-    read.indices = {read.indices.end, read.indices.end + 1};
-    const Piece& piece = pieces->pieces[read.indices.begin];
-    const std::optional<PieceBlock> found = blocks_.find_block(shard, piece, stored);
-    if (found && collector.try_add_block(*found)) continue;
+  const auto pass_block = [&](const Piece& piece, const PieceBlock& found) {
+    if (collector.try_add_block(found)) return;
     collector.stop_collecting();
-    if (!found) {
-      // The read has the rows that list_reads has announced.
-      const auto extends_read = [&](const Piece& next) {
-        return next.rows.begin == join_rows(*pieces, read.indices).end && !blocks_.may_find_block(next, stored);
-      };
-      while (read.indices.end < pieces->pieces.size() && extends_read(pieces->pieces[read.indices.end]))
-        ++read.indices.end;
-      read_input(*pieces, column, read, output);
-      continue;
-    }
     if (stored.column != &column && !coarse_output) {
       coarse_output = {output.selection, coarsen_bins(*stored.column, column, output.consume),
                        coarsen_bins(*stored.column, column, output.observe)};
     }
-    (coarse_output ? *coarse_output : output).pass_block(*found, piece.first_position, piece.rows.size());
+    (coarse_output ? *coarse_output : output).pass_block(found, piece.first_position, piece.rows.size());
+  };
+  // A consumer of packed rows gains more than packing costs, unless it needs few of them.
+  const bool packs_input = output.consume_packed_rows && stored.column == &column &&
+                           (output.observe || output.selection->get_selected_count() >= count_rows(shard) / 2);
+  InputRead read{.needs_block = [&](const Piece& piece) { return packs_input || is_kept(piece); },
+                 .consume_block =
+                     [&](const Piece& piece, const RowOrder* order, Buffer content, bool is_complete) {
+                       const PieceBlock block = call_and_time(block_time, [&] {
+                         return adopt_block(piece, stored, order, std::move(content), is_complete,
+                                            !packs_input || is_kept(piece));
+                       });
+                       if (packs_input) pass_block(piece, block);
+                     }};
+  while (read.indices.end < pieces->pieces.size()) {
+    read.indices = {read.indices.end, read.indices.end + 1};
+    const Piece& piece = pieces->pieces[read.indices.begin];
+    const std::optional<PieceBlock> found =
+        is_bypassed ? std::nullopt
+                    : call_and_time(block_time, [&] { return blocks_.find_block(shard, piece, stored); });
+    if (found) {
+      pass_block(piece, *found);
+      continue;
+    }
+    // The read has the rows that list_reads has announced.
+    const auto extends_read = [&](const Piece& next) {
+      return next.rows.begin == join_rows(*pieces, read.indices).end &&
+             (is_bypassed || !blocks_.may_find_block(next, stored));
+    };
+    while (read.indices.end < pieces->pieces.size() && extends_read(pieces->pieces[read.indices.end]))
+      ++read.indices.end;
+    if (!packs_input) collector.stop_collecting();
+    read_input(*pieces, column, read, packs_input ? BinOutput() : output);
   }
   collector.finish_column();
+  bypass_.finish_read(shard, column.name, block_time);
 }
 
 BinColumn BinSource::get_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const {
@@ -379,6 +449,7 @@ ColumnReads BinSource::list_reads(RowRange shard, ColumnSpan columns) const {
 void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) const {
   const BlockColumn stored = describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  if (should_bypass_disk(*pieces, stored)) return;
   for (const Piece& piece : pieces->pieces) blocks_.prefetch_block(piece, stored);
   context_.blocks->start_prefetches();
 }

@@ -16,6 +16,7 @@
 #include "shard/bin_output.h"
 #include "shard/binner_cache.h"
 #include "shard/block_table.h"
+#include "shard/disk_bypass.h"
 #include "shard/piece_orders.h"
 #include "shard/row_classes.h"
 #include "step/job_context.h"
@@ -137,6 +138,10 @@ class BinSource {
   // `row_values` has one element for each row of `shard`, in file order.
   [[nodiscard]] std::vector<uint8_t> order_shard_rows(RowRange shard, std::span<const uint8_t> row_values) const;
   [[nodiscard]] bool should_keep_block(const Piece& piece, const BlockColumn& column, Reuse reuse) const;
+  [[nodiscard]] bool should_bypass_disk(const ShardPieces& shard, const BlockColumn& column) const;
+  // Returns the block of `piece` with `content`, and keeps it if `is_kept`.
+  [[nodiscard]] PieceBlock adopt_block(const Piece& piece, const BlockColumn& column, const RowOrder* order,
+                                       Buffer content, bool is_complete, bool is_kept) const;
   [[nodiscard]] BlockConsumer create_inserter(const BlockColumn& column) const;
   // Returns ranges of the indices of adjacent pieces for which `is_missing` holds.
   [[nodiscard]] static std::vector<Range> list_missing_runs(const ShardPieces& shard, const PieceFilter& is_missing);
@@ -159,10 +164,12 @@ class BinSource {
   std::vector<std::string> stratum_texts_;
   std::map<const ManifestColumn*, const ManifestColumn*> fine_columns_;
   bool is_caching_cheaper_;
+  bool may_bypass_disk_;
   bool fits_in_memory_;
   PieceOrders orders_;
   BlockTable blocks_;
   mutable BinnerCache binners_;
+  mutable DiskBypass bypass_;
 };
 
 }  // namespace exactsplit

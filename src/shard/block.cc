@@ -14,6 +14,12 @@ constexpr size_t kHeaderSize = 64;
 
 }  // namespace
 
+Buffer copy_to_buffer(JobCache& cache, ByteView bytes) {
+  Buffer buffer = cache.allocate_buffer(bytes.size());
+  std::ranges::copy(bytes, buffer.get_span<char>().begin());
+  return buffer;
+}
+
 RangeSet select_offsets(const RangeSet& values, Range range) {
   RangeSet offsets;
   const RangeSet selected = values.compute_intersection(RangeSet(range));

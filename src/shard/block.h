@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "cache/cache.h"
+#include "common/bytes.h"
 #include "common/range_set.h"
 #include "counting/bin_column.h"
 
@@ -22,6 +23,8 @@ struct BlockDescription {
   // Identifies class rules under which the bins of all counted rows are known to be right.
   uint64_t rules_checksum = 0;
 };
+
+Buffer copy_to_buffer(JobCache& cache, ByteView bytes);
 
 // Returns those of `values` that lie in `range`, less its begin.
 RangeSet select_offsets(const RangeSet& values, Range range);

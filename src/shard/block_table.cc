@@ -14,12 +14,6 @@ namespace {
 
 CacheKey get_memory_key(const BlockKey& key) { return {"small_block/" + key.stripe + key.column}; }
 
-Buffer copy_to_buffer(JobCache& cache, ByteView bytes) {
-  Buffer buffer = cache.allocate_buffer(bytes.size());
-  std::ranges::copy(bytes, buffer.get_span<char>().begin());
-  return buffer;
-}
-
 // Set in the rules_checksum of a preparation. It reads all rows, so its blocks lack only invalid cells.
 constexpr uint64_t kPreparationBit = 1;
 
@@ -156,6 +150,14 @@ std::optional<PieceBlock> BlockTable::find_block(RowRange shard, const Piece& pi
     }
   }
   return std::nullopt;
+}
+
+bool BlockTable::needs_disk(const Piece& piece, const BlockColumn& column) const {
+  for (const bool is_complete : {true, false}) {
+    if (const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete))
+      return !context_.blocks->is_block_in_memory(get_key(piece, *rows, column, is_complete));
+  }
+  return context_.blocks->would_spill_block(get_bin_column_size(piece.rows.size(), column.column->get_bin_count()));
 }
 
 void BlockTable::prefetch_block(const Piece& piece, const BlockColumn& column) const {

@@ -44,6 +44,8 @@ class BlockTable {
   // Returns a block that has the bins of all counted rows of `piece`. Throws as get_row_classes does.
   [[nodiscard]] std::optional<PieceBlock> find_block(RowRange shard, const Piece& piece,
                                                      const BlockColumn& column) const;
+  // Returns whether the block of the piece's rows is on disk alone, or would be spilled.
+  [[nodiscard]] bool needs_disk(const Piece& piece, const BlockColumn& column) const;
   void prefetch_block(const Piece& piece, const BlockColumn& column) const;
 
   // Returns the description of a block that this job has read.

@@ -22,6 +22,9 @@ class RowOrder {
   [[nodiscard]] std::span<const uint8_t> get_keys() const { return keys_; }
   [[nodiscard]] size_t get_memory_size() const { return keys_.size() + std::span(checkpoints_).size_bytes(); }
 
+  [[nodiscard]] Range get_key_positions(uint8_t key) const {
+    return {checkpoints_.front()[key], checkpoints_.back()[key]};
+  }
   // Returns the positions of `rows`, ascending.
   [[nodiscard]] RangeSet find_positions(Range rows) const;
 

@@ -43,6 +43,7 @@ struct ShardPieces {
 
   RowRange shard;
   std::deque<Piece> pieces;
+  mutable std::atomic<bool> was_read = false;  // This job has read a column of all pieces here.
   mutable SharedTasks order_tasks;
   mutable std::atomic<bool> has_started_orders = false;
 };

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <utility>
 
+#include "counting/bit_planes.h"
 #include "input/stripe_map.h"
 
 namespace exactsplit {
@@ -11,38 +13,59 @@ namespace {
 
 static_assert(2 * kMaxStripeRows * SortPlan::kBatchSize <= UINT32_MAX);
 
-// Writes the keys of the selected rows to `keys`, and returns those rows.
-RowSelection select_rows(const RowOrder& order, const RowSelection& selection, size_t first_position,
-                         std::vector<uint8_t>& keys) {
-  const std::span<const uint8_t> all_keys = order.get_keys();
-  std::vector<uint64_t> row_mask((all_keys.size() + 63) / 64);
-  keys.resize(all_keys.size());
-  uint8_t* next_key = keys.data();
-  uint64_t word = 0;
-  order.visit_rows([&, mask = selection.get_mask(), words = row_mask.data()](size_t row, size_t position) {
-    position += first_position;
-    const uint64_t bit = mask[position / 64] >> position % 64 & 1;
-    word = (row % 64 == 0 ? 0 : word) | bit << row % 64;
-    words[row / 64] = word;
-    *next_key = all_keys[row];
-    next_key += bit;
-  });
-  keys.resize(next_key - keys.data());
-  return {std::move(row_mask), all_keys.size()};
+// Returns the bits of `mask` in `range`, from the first byte's lowest bit on.
+Bytes copy_bits(std::span<const uint64_t> mask, Range range) {
+  const size_t first_word = range.begin / kPlaneWordBits;
+  std::vector<uint64_t> range_mask((range.end - 1) / kPlaneWordBits + 1 - first_word, UINT64_MAX);
+  range_mask.front() &= UINT64_MAX << range.begin % kPlaneWordBits;
+  range_mask.back() &= UINT64_MAX >> (kPlaneWordBits - 1 - (range.end - 1) % kPlaneWordBits);
+  return compress_plane(mask.subspan(first_word, range_mask.size()), range_mask);
+}
+
+// Returns the rows whose positions `selection` has.
+RowSelection select_rows(const RowOrder& order, const RowSelection& selection, size_t first_position) {
+  const std::span<const uint8_t> keys = order.get_keys();
+  std::vector<uint64_t> row_mask(count_plane_words(keys.size()));
+  std::vector<uint64_t> key_mask(row_mask.size());
+  std::vector<uint8_t> has_key(row_mask.size() * kPlaneWordBits);
+  for (size_t key = 0; key <= UINT8_MAX; ++key) {
+    const Range positions = order.get_key_positions(key);
+    if (positions.empty()) continue;
+    std::ranges::transform(keys, has_key.begin(),
+                           [key = static_cast<uint8_t>(key)](uint8_t other) { return other == key; });
+    extract_plane(has_key, 0, key_mask);
+    expand_plane(copy_bits(selection.get_mask(), {first_position + positions.begin, first_position + positions.end}),
+                 key_mask, row_mask);
+  }
+  return {std::move(row_mask), keys.size()};
+}
+
+std::vector<uint8_t> select_keys(std::span<const uint8_t> keys, const RowSelection& rows) {
+  std::vector<uint8_t> selected_keys(rows.get_selected_count());
+  uint8_t* next_key = selected_keys.data();
+  for (size_t first_row = 0; uint64_t word : rows.get_mask()) {
+    for (; word != 0; word &= word - 1) *next_key++ = keys[first_row + std::countr_zero(word)];
+    first_row += kPlaneWordBits;
+  }
+  return selected_keys;
 }
 
 }  // namespace
 
 SortPlan::SortPlan(const RowOrder& order, const RowSelection* position_selection, size_t first_position) {
+  std::array<uint32_t, UINT8_MAX + 1> key_counts;
+  for (size_t key = 0; key <= UINT8_MAX; ++key) key_counts[key] = order.get_key_positions(key).size();
   std::vector<uint8_t> selected_keys;
-  if (position_selection != nullptr)
-    row_selection = select_rows(order, *position_selection, first_position, selected_keys);
+  if (position_selection != nullptr) {
+    row_selection = select_rows(order, *position_selection, first_position);
+    selected_keys = select_keys(order.get_keys(), *row_selection);
+    key_counts = {};
+    for (const uint8_t key : selected_keys) ++key_counts[key];
+  }
   const std::span<const uint8_t> keys = row_selection ? selected_keys : order.get_keys();
 
-  std::array<uint32_t, UINT8_MAX + 1> key_counts{};
-  for (const uint8_t key : keys) ++key_counts[key];
   std::vector<uint8_t> run_keys;
-  for (size_t key = 0, begin = 0; key < key_counts.size(); ++key) {
+  for (size_t key = 0, begin = 0; key <= UINT8_MAX; ++key) {
     if (key_counts[key] == 0) continue;
     run_keys.push_back(key);
     runs.push_back({begin, begin});

@@ -1,0 +1,47 @@
+#include "shard/disk_bypass.h"
+
+#include <algorithm>
+
+namespace exactsplit {
+namespace {
+
+// Shares of the time that binning the input would take. A wait below the first may be latency, which a bypass does not
+// shorten. A bypass uses only the second of the credit, because it also shortens the other columns' waits.
+constexpr double kToleratedWaitShare = 0.25;
+constexpr double kChargedShare = 0.5;
+
+}  // namespace
+
+bool DiskBypass::should_bypass(RowRange shard, const std::string& column_name, const std::function<bool()>& uses_disk,
+                               const std::function<bool()>& is_input_cached) {
+  const std::pair key(shard, column_name);
+  std::unique_lock lock(mutex_);
+  if (const auto entry = decisions_.find(key); entry != decisions_.end()) return entry->second;
+  const Seconds charge = kChargedShare * estimate_input_time(shard);
+  const bool has_credit = credit_ >= charge;
+  lock.unlock();
+  if (!uses_disk()) return false;
+  const bool is_bypassed = has_credit && is_input_cached();
+  lock.lock();
+  const auto [entry, is_new] = decisions_.emplace(key, is_bypassed);
+  if (is_new && is_bypassed) credit_ -= charge;
+  return entry->second;
+}
+
+void DiskBypass::finish_read(RowRange shard, const std::string& column_name, Seconds block_time) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = decisions_.find({shard, column_name});
+  if (entry == decisions_.end() || entry->second) return;
+  decisions_.erase(entry);
+  // The bounds keep one stall, or a long time without any, from deciding many later reads.
+  credit_ =
+      std::clamp(credit_ + block_time - kToleratedWaitShare * estimate_input_time(shard), -kIgnoredWait, kIgnoredWait);
+}
+
+void DiskBypass::record_input_read(uint64_t row_count, Seconds time) {
+  const std::lock_guard lock(mutex_);
+  input_row_count_ += static_cast<double>(row_count);
+  input_time_ += time;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,67 @@
+#include "shard/disk_bypass.h"
+
+#include <gtest/gtest.h>
+
+#include <string>
+
+namespace exactsplit {
+namespace {
+
+using Seconds = DiskBypass::Seconds;
+
+constexpr RowRange kShard{0, 1'000'000};
+constexpr int kColumnCount = 200;
+constexpr Seconds kInputTime{4e-3};
+
+struct Storage {
+  Seconds block_time{};  // For each column that the disk supplies.
+  bool uses_disk = true;
+  bool is_input_cached = true;
+};
+
+// Reads each column once, and returns the number that bypass the disk.
+int run_pass(DiskBypass& bypass, const Storage& storage) {
+  int bypass_count = 0;
+  for (int index = 0; index < kColumnCount; ++index) {
+    const std::string name = std::to_string(index);
+    const bool is_bypassed =
+        bypass.should_bypass(kShard, name, [&] { return storage.uses_disk; }, [&] { return storage.is_input_cached; });
+    if (is_bypassed) bypass.record_input_read(kShard.size(), kInputTime);
+    bypass.finish_read(kShard, name, is_bypassed ? Seconds() : storage.block_time);
+    bypass_count += is_bypassed ? 1 : 0;
+  }
+  return bypass_count;
+}
+
+TEST(DiskBypassTest, BypassesSlowDiskAndKeepsItsDecisions) {
+  DiskBypass bypass;
+  const int bypass_count = run_pass(bypass, {.block_time = 3 * kInputTime});
+  EXPECT_GT(bypass_count, kColumnCount / 2);
+  EXPECT_LT(bypass_count, kColumnCount);
+  for (int pass = 0; pass < 5; ++pass) EXPECT_NEAR(run_pass(bypass, {}), bypass_count, 10);
+}
+
+TEST(DiskBypassTest, UsesDiskWhoseWaitsAreShortOrInputIsSlow) {
+  DiskBypass bypass;
+  for (int pass = 0; pass < 20; ++pass) EXPECT_EQ(run_pass(bypass, {.block_time = kInputTime / 10}), 0);
+  bypass.record_input_read(kShard.size(), 100 * kInputTime);
+  EXPECT_EQ(run_pass(bypass, {.block_time = 3 * kInputTime}), 0);
+}
+
+TEST(DiskBypassTest, BypassesNeitherMemoryNorForUncachedInput) {
+  DiskBypass bypass;
+  EXPECT_EQ(run_pass(bypass, {.block_time = 3 * kInputTime, .is_input_cached = false}), 0);
+  EXPECT_EQ(run_pass(bypass, {.block_time = 3 * kInputTime, .uses_disk = false}), 0);
+}
+
+TEST(DiskBypassTest, ReadsBlocksThatItHasAllowedToBePrefetched) {
+  DiskBypass bypass;
+  const auto is_true = [] { return true; };
+  EXPECT_FALSE(bypass.should_bypass(kShard, "prefetched", is_true, is_true));
+  run_pass(bypass, {.block_time = Seconds(10), .is_input_cached = false});
+  EXPECT_FALSE(bypass.should_bypass(kShard, "prefetched", is_true, is_true));
+  EXPECT_TRUE(bypass.should_bypass(kShard, "other", is_true, is_true));
+}
+
+}  // namespace
+}  // namespace exactsplit
