@@ -38,6 +38,10 @@ LEAF_TYPES = {"leaf": "int64", "treatment": "string", "is_assigned": "bool"} | C
 INTERVAL_TYPES = dict.fromkeys(["estimate", "lower", "upper"], "float64")
 EFFECTIVE_ROW_TYPES = {"effective_row_count": "float64"}
 VALUE_NAMES = ["policy", "control", "best_single", "policy_minus_control", "policy_minus_best_single"]
+RANKING_TYPES = {"score": "string", "select": "string"}
+EVALUATED_LIMIT_TYPES = {"constraint": "string"} | dict.fromkeys(
+    ["maximum", "usage", "slack", "training_usage", "lower", "upper"], "float64"
+)
 EVALUATED_CUTOFF_TYPES = (
     {"name": "string", "node": "int64", "threshold": "float64", "value": "float64", "scope_row_count": "int64"}
     | COUNT_TYPES
@@ -180,6 +184,24 @@ class Evaluation:
     def cutoffs(self) -> pd.DataFrame:
         """One row for each cutoff and node, with the list of the constraints that its selected rows violate."""
         return _create_table(self.document["cutoffs"], EVALUATED_CUTOFF_TYPES)
+
+    @cached_property
+    def qini_areas(self) -> pd.DataFrame:
+        """The area of each Qini curve: first the tree's, whose `score` is missing, and then each score's."""
+        return _create_table(self.document["qini"], RANKING_TYPES | {"area": "float64"})
+
+    @cached_property
+    def qini_curves(self) -> pd.DataFrame:
+        """The points of those curves, from the origin: the `gain` in mean payoff if the first `share` is treated."""
+        origin = {"share": 0, "gain": 0}
+        points = (curve | point for curve in self.document["qini"] for point in [origin, *curve["points"]])
+        return _create_table(points, RANKING_TYPES | {"share": "float64", "gain": "float64"})
+
+    @cached_property
+    def limits(self) -> pd.DataFrame:
+        """The usage of each of the policy's `constraints.limits` on these rows. A rate has a 95% interval."""
+        limits = (limit | (limit.get("interval") or {}) for limit in self.document.get("limits", []))
+        return _create_table(limits, EVALUATED_LIMIT_TYPES)
 
 
 @dataclass(frozen=True)

@@ -132,9 +132,4 @@ void write_constraints(const Settings& settings, Json& document) {
 
 std::string_view get_maximum_key(LimitKind kind) { return kMaximumKeys.at(static_cast<size_t>(kind)); }
 
-void refuse_constraints(const Settings& settings, std::string_view operation) {
-  if (!settings.constraints) return;
-  throw_refused("cannot {}: the policy was trained with $.constraints, which this command does not support", operation);
-}
-
 }  // namespace exactsplit

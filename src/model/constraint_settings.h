@@ -29,7 +29,4 @@ inline std::optional<std::string> get_rate_column(const Settings& settings) {
   return settings.constraints ? settings.constraints->rate_column : std::nullopt;
 }
 
-// Throws kRefused if a policy with `settings` has constraints, which `operation` does not support.
-void refuse_constraints(const Settings& settings, std::string_view operation);
-
 }  // namespace exactsplit

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <nlohmann/json.hpp>
 #include <vector>
 
 #include "render/rule_text.h"
@@ -52,6 +53,40 @@ std::string render_limits(const Policy& policy) {
                     describe_limit(policy.settings, limit), round_to_double(limit.maximum), usage, slack, shadow_price);
   }
   return text;
+}
+
+TextTable build_limit_table(const EvaluationView& evaluation) {
+  const Settings& settings = evaluation.policy.settings;
+  TextTable table = {{"Limit", "Maximum", "Usage", "95% interval", "In training", "Status"}};
+  for (const LimitSettings& limit : settings.constraints->limits) {
+    const nlohmann::json& result = evaluation.result.at("limits").at(table.size() - 1);
+    const nlohmann::json& slack = result.at("slack");
+    const char* status = slack.is_null() ? "unknown" : "met";
+    table.push_back({describe_limit(settings, limit), format_statistic(result.at("maximum")),
+                     format_statistic(result.at("usage")), format_bounds(result.value("interval", nlohmann::json())),
+                     format_statistic(result.at("training_usage")),
+                     slack.is_number() && slack < 0 ? "violated" : status});
+  }
+  return table;
+}
+
+TextTable build_allocation_table(const EvaluationView& evaluation) {
+  const Policy& policy = evaluation.policy;
+  TextTable table = {{"Leaf", "Treatment", "Selects", "Rows", "Share of leaf", "Uplift", "95% interval"}};
+  for (size_t index = 0; index < policy.nodes.size(); ++index) {
+    if (policy.nodes[index].split) continue;
+    const LeafAllocation& allocation = policy.allocation->leaves[index];
+    const nlohmann::json& leaf = evaluation.result.at("leaves").at(table.size() - 1);
+    const nlohmann::json& result = leaf.at("allocation");
+    std::string selection = allocation.treatment == 0 ? "no rows" : "all rows";
+    if (allocation.threshold)
+      selection = describe_threshold(policy.settings, *allocation.threshold, /*is_selected=*/true);
+    table.push_back({format_node_id(policy.nodes[index]), format_treatment(policy.settings, allocation.treatment),
+                     selection, result.at("row_count").dump(),
+                     format_ratio(result.at("row_count"), leaf.at("row_count")), format_estimate(result.at("uplift")),
+                     format_bounds(result.at("uplift"))});
+  }
+  return table;
 }
 
 }  // namespace exactsplit

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "model/policy.h"
+#include "render/evaluation_text.h"
 
 // The allocation of a policy with constraints, as plain text. Thread-safe.
 namespace exactsplit {
@@ -17,5 +18,9 @@ std::string describe_leaf_allocation(const Policy& policy, size_t node_index);
 
 // Returns the section with the value, the bound and the limits.
 std::string render_limits(const Policy& policy);
+
+// Return each limit's usage, and each leaf's decision, on the evaluated rows.
+TextTable build_limit_table(const EvaluationView& evaluation);
+TextTable build_allocation_table(const EvaluationView& evaluation);
 
 }  // namespace exactsplit

@@ -6,7 +6,9 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "render/allocation_text.h"
 #include "render/monitoring_text.h"
+#include "render/qini_text.h"
 #include "render/randomization_text.h"
 #include "render/rule_text.h"
 #include "scoring/class_counts.h"
@@ -24,7 +26,8 @@ std::string format_effective_rows(const Json& interval) {
 
 TextTable build_leaf_table(const EvaluationView& evaluation) {
   TextTable table = {{"Leaf", "Rows", "Share", evaluation.has_treatments() ? "Pooled positive rate" : "Positive rate",
-                      "Treatment", "Uplift", "95% interval"}};
+                      evaluation.policy.allocation ? "Treatment without limits" : "Treatment", "Uplift",
+                      "95% interval"}};
   for (const PolicyNode& node : evaluation.policy.nodes) {
     if (node.split) continue;
     const Json& leaf = evaluation.result.at("leaves").at(table.size() - 1);
@@ -51,6 +54,8 @@ TextTable build_leaf_table(const EvaluationView& evaluation) {
 }  // namespace
 
 bool EvaluationView::has_sums() const { return result.contains("roles"); }
+
+bool EvaluationView::has_qini_curves() const { return result.contains("qini") && !result.at("qini").empty(); }
 
 std::string format_share(double share) { return fmt::format("{:.2f}%", 100 * share); }
 
@@ -170,6 +175,9 @@ TextTable build_value_table(const EvaluationView& evaluation) {
   add_row("policy - control", "policy_minus_control");
   add_row("policy - best single treatment", "policy_minus_best_single");
   if (evaluation.has_sums()) add_row("policy - logged treatments", "policy_minus_logged");
+  if (evaluation.policy.allocation)
+    add_interval("tree without limits - control",
+                 evaluation.result.at("unconstrained_value").at("policy_minus_control"));
   for (const Json& cutoff : evaluation.result.at("cutoff_values")) {
     const std::string title = "cutoff " + format_name(cutoff.value("name", ""));
     add_interval(title, cutoff.at("policy"));
@@ -185,7 +193,11 @@ std::string render_evaluation_text(const EvaluationView& evaluation) {
   if (evaluation.has_sums()) text += describe_roles(evaluation.result.at("roles")) + "\n";
   if (evaluation.has_treatments()) text += describe_randomization(evaluation.result, evaluation.policy.settings) + "\n";
   if (const auto omission = describe_omitted_checks(evaluation.result)) text += *omission + "\n";
-  text += align_columns(build_value_table(evaluation)) + align_columns(build_leaf_table(evaluation));
+  text += align_columns(build_value_table(evaluation));
+  if (evaluation.policy.allocation)
+    text += align_columns(build_limit_table(evaluation)) + align_columns(build_allocation_table(evaluation));
+  text += align_columns(build_leaf_table(evaluation));
+  if (evaluation.has_qini_curves()) text += align_columns(build_qini_table(evaluation));
   if (!evaluation.policy.cutoffs.empty()) text += align_columns(build_cutoff_table(evaluation));
   text += align_columns(build_stability_table(evaluation.result.at("stability")));
   for (const Json& grouping : evaluation.result.at("groups")) text += align_columns(build_group_table(grouping));

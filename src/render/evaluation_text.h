@@ -18,6 +18,7 @@ struct EvaluationView {
   [[nodiscard]] bool has_treatments() const { return policy.settings.get_treatment_count() > 1; }
   // Returns whether the rows have an outcome, weights or propensities, so that their counts give no rates.
   [[nodiscard]] bool has_sums() const;
+  [[nodiscard]] bool has_qini_curves() const;
 };
 
 // These two take {"estimate", "lower", "upper"}, and return "-" for null.

@@ -57,6 +57,7 @@ std::string describe_root_evidence(const Policy& policy) {
 }  // namespace
 
 bool assigns_only_control(const Policy& policy) {
+  if (policy.allocation && std::ranges::any_of(policy.allocation->leaves, &LeafAllocation::treatment)) return false;
   return policy.settings.get_treatment_count() > 1 &&
          std::ranges::all_of(policy.nodes, [](const PolicyNode& node) { return node.split || node.treatment == 0; });
 }

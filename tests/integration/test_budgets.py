@@ -188,19 +188,6 @@ def test_bundle_covers_rate_column(policy_path, tmp_path):
     run_command(*verify, tmp_path / "changed/data", exit_code=4)
 
 
-@pytest.mark.parametrize("command", ["evaluate", "report", "diff", "init"])
-def test_commands_without_support_refuse_the_policy(policy_path, tmp_path, command):
-    data_options = ["--input", policy_path.parent / "data"]
-    arguments = {
-        "evaluate": [policy_path, *data_options],
-        "report": [policy_path, *data_options, "--output", tmp_path / "report.html"],
-        "diff": [policy_path, policy_path, *data_options],
-        "init": ["--from", policy_path, policy_path.parent / "data"],
-    }
-    process = run_command(command, *arguments[command], exit_code=2)
-    assert "$.constraints, which this command does not support" in process.stderr and process.stdout == ""
-
-
 def test_python_trains_and_applies(policy_path):
     policy = run_local_job(create_budget_job(), TABLE.to_pandas(), program=PROGRAM).policy
     assert policy.content == policy_path.read_bytes()

@@ -106,7 +106,8 @@ def test_page_shows_names_verbatim_caps_and_neighbors_of_each_threshold(report):
     path, policy = report
     page = path.read_text()
     assert CUTOFF.replace('"', "&#34;") in page
-    assert page.count('<path class="limit" d="M90.0 0v') == page.count(">25%</text>") == 2 * len(policy["cutoffs"])
+    charts = page[page.index('<h2 id="cutoff-0">') :]
+    assert charts.count('<path class="limit" d="M90.0 0v') == charts.count(">25%</text>") == 2 * len(policy["cutoffs"])
     row = r"><td>[^<]*</td><td>\d+</td><td>([\d.]+)%.*\n"
     neighbors = re.findall(f'<tr{row}<tr class="policy"{row}<tr{row}', page)
     assert len(neighbors) == len(policy["cutoffs"])

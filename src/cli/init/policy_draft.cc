@@ -7,7 +7,6 @@
 #include "cli/client/job_client.h"
 #include "cli/client/training_job.h"
 #include "cli/files.h"
-#include "model/constraint_settings.h"
 #include "model/job.h"
 #include "model/settings_json.h"
 #include "model/split_rules.h"
@@ -50,7 +49,6 @@ Json draft_job_from_policy(const PolicyDraftOptions& options, const InputOptions
   const Bytes source = read_user_file(options.source_path);
   const auto bundle = has_bundle_signature(source) ? std::optional(decode_bundle(source)) : std::nullopt;
   const Policy policy = parse_policy(bundle ? bundle->policy : source);
-  refuse_constraints(policy.settings, "draft a job");
   check_policy_counts(policy);
   if (!policy.settings.tree) throw_refused("cannot draft a job from {}: it has no tree", options.source_path.string());
   Json fixed_nodes = list_fixed_nodes(policy, options.regrown_nodes);

@@ -12,6 +12,7 @@
 #include "jobs/checks/disjoint_filters.h"
 #include "jobs/checks/weight_check_step.h"
 #include "jobs/policy/row_chunks.h"
+#include "model/constraint_settings.h"
 #include "model/job.h"
 #include "model/reader_rules.h"
 #include "model/settings_fields.h"
@@ -24,14 +25,6 @@ namespace exactsplit {
 namespace {
 
 constexpr std::string_view kEvaluationOption = "--no-balance-check";
-
-void check_groups(const std::vector<ClassCounts>& groups, std::string_view grouping) {
-  if (!compute_confounding_excess(groups)) return;
-  throw_refused(
-      "cannot estimate uplift: treatment assignment depends on {}, which also predicts the label; use only rows whose "
-      "treatment was randomized with the same probabilities",
-      grouping);
-}
 
 }  // namespace
 
@@ -96,6 +89,8 @@ void EvaluationBalance::apply_schema_decision(const ResultEntries& decision, std
     const Settings& settings = policy->settings;
     required_names.insert(settings.features.begin(), settings.features.end());
     for (const CutoffSettings& cutoff : settings.cutoffs) required_names.insert(cutoff.score);
+    if (const auto score = get_constraint_score(settings)) required_names.insert(*score);
+    if (const auto rate_column = get_rate_column(settings)) options_.excluded_columns.insert(*rate_column);
     other_names.insert(settings.treatment.check_columns.begin(), settings.treatment.check_columns.end());
     for (const FilterCondition& condition : settings.filter) other_names.insert(condition.column);
     options_.excluded_columns.insert(settings.treatment.after_columns.begin(), settings.treatment.after_columns.end());
@@ -254,20 +249,28 @@ nlohmann::json EvaluationBalance::describe_columns() const {
           {"unchecked_columns", unchecked_columns_}};
 }
 
+void check_group_balance(const std::vector<ClassCounts>& groups, std::string_view grouping) {
+  if (!compute_confounding_excess(groups)) return;
+  throw_refused(
+      "cannot estimate uplift: treatment assignment depends on {}, which also predicts the label; use only rows whose "
+      "treatment was randomized with the same probabilities",
+      grouping);
+}
+
 void check_decision_balance(const Policy& policy, const DecisionCounts& counts) {
   std::map<std::optional<std::string>, std::vector<ClassCounts>> leaves_by_stratum;
   for (size_t index = 0; index < policy.nodes.size(); ++index) {
     leaves_by_stratum[policy.nodes[index].stratum].push_back(counts.leaves[index]);
   }
   for (const auto& [stratum, leaves] : leaves_by_stratum) {
-    check_groups(leaves, "the policy's leaf" + format_stratum_suffix(stratum));
+    check_group_balance(leaves, "the policy's leaf" + format_stratum_suffix(stratum));
   }
   for (size_t index = 0; index < policy.cutoffs.size(); ++index) {
     const PolicyCutoff& rule = policy.cutoffs[index];
     if (policy.settings.treatment.strata && !rule.stratum) continue;  // Treatment shares differ between strata.
-    check_groups({counts.selections[index], subtract_counts(counts.scopes[index], counts.selections[index])},
-                 fmt::format("the selection of cutoff {} in node {}{}", quote_text(rule.name), rule.node,
-                             format_stratum_suffix(rule.stratum)));
+    check_group_balance({counts.selections[index], subtract_counts(counts.scopes[index], counts.selections[index])},
+                        fmt::format("the selection of cutoff {} in node {}{}", quote_text(rule.name), rule.node,
+                                    format_stratum_suffix(rule.stratum)));
   }
 }
 

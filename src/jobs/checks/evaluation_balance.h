@@ -79,6 +79,9 @@ class EvaluationBalance {
   std::optional<JointScorer> scorer_;
 };
 
+// Throws kRefused if the treatment is confounded with the `groups` of one stratum. `grouping` names them.
+void check_group_balance(const std::vector<ClassCounts>& groups, std::string_view grouping);
+
 // Throws kRefused if the treatment is confounded with the leaves of a stratum, or with the selection of a cutoff within
 // its scope.
 void check_decision_balance(const Policy& policy, const DecisionCounts& counts);

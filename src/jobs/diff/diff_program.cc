@@ -10,7 +10,6 @@
 #include "jobs/evaluate/moment_evaluation.h"
 #include "jobs/evaluate/policy_counter.h"
 #include "jobs/policy/row_chunks.h"
-#include "model/constraint_settings.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -71,9 +70,6 @@ DiffParameters parse_parameters(const Json& document) {
                     "excluded_columns", "outcome", "costs", "weight_column", "propensity_column"});
   DiffParameters parameters{parse_policy(field.get_member("old_policy").get_json().dump()),
                             parse_policy(field.get_member("policy").get_json().dump()), parse_spelling_variants(field)};
-  for (const Policy* policy : {&parameters.old_policy, &parameters.new_policy}) {
-    refuse_constraints(policy->settings, "compare the policies");
-  }
   if (const auto member = field.find_member("value")) parameters.has_value = member->get_boolean();
   parameters.checks_balance = parse_balance_options(field).checks_balance;
   parameters.digests = {{"old_policy", compute_sha256(encode_policy(parameters.old_policy))},
@@ -109,8 +105,7 @@ class PolicyDecider {
         counter_(policy, parameters.spelling_variants, *context.store, {}),
         router_(counter_.get_router()) {
     const std::vector<std::string>& names = settings_.treatment.values;
-    for (const PolicyNode& node : policy.nodes)
-      node_decisions_.push_back(parameters.find_decision(names[node.treatment]));
+    for (const std::string& name : names) treatment_decisions_.push_back(parameters.find_decision(name));
     for (const PolicyCutoff& rule : policy.cutoffs) {
       rule_decisions_.push_back(parameters.find_decision(rule.treatment ? Json(names[*rule.treatment]) : Json(true)));
     }
@@ -125,9 +120,10 @@ class PolicyDecider {
     return router_.route_rows(dataset_, rows, classes);
   }
 
-  [[nodiscard]] std::vector<uint8_t> decide_treatments(std::span<const uint32_t> leaves) const {
-    std::vector<uint8_t> decisions(leaves.size());
-    std::ranges::transform(leaves, decisions.begin(), [this](uint32_t index) { return node_decisions_[index]; });
+  [[nodiscard]] std::vector<uint8_t> decide_treatments(RowRange rows, std::span<const uint8_t> classes,
+                                                       std::span<const uint32_t> leaves) const {
+    std::vector<uint8_t> decisions = router_.decide_treatments(dataset_, rows, classes, leaves);
+    for (uint8_t& decision : decisions) decision = treatment_decisions_[decision];
     return decisions;
   }
 
@@ -151,7 +147,7 @@ class PolicyDecider {
   Dataset dataset_;
   PolicyCounter counter_;
   const PolicyRouter& router_;
-  std::vector<uint8_t> node_decisions_;
+  std::vector<uint8_t> treatment_decisions_;
   std::vector<uint8_t> rule_decisions_;  // For the rows that each rule selects.
 };
 
@@ -280,8 +276,8 @@ class DiffProgram final : public LabeledProgram {
                               get_treatment(new_decisions[offset]), classes[offset], groups);
       }
     };
-    count_changes(0, parameters_.has_value, old_decider_.decide_treatments(old_leaves),
-                  new_decider_.decide_treatments(new_leaves));
+    count_changes(0, parameters_.has_value, old_decider_.decide_treatments(rows, classes, old_leaves),
+                  new_decider_.decide_treatments(rows, classes, new_leaves));
     for (size_t matrix_index = 1; const std::string& name : parameters_.cutoff_names) {
       count_changes(matrix_index++, has_cutoff_value(name), old_decider_.decide_cutoff(name, rows, classes, old_leaves),
                     new_decider_.decide_cutoff(name, rows, classes, new_leaves));

@@ -85,6 +85,9 @@ void adopt_treatments(const Settings& merged, Policy& policy) {
     expand_counts(rule.counts);
     rule.sums = expand_sums(rule.sums);
   }
+  if (policy.allocation) {
+    for (LeafAllocation& leaf : policy.allocation->leaves) leaf.treatment = merged_indices[leaf.treatment];
+  }
   for (CutoffSettings& cutoff : policy.settings.cutoffs) {
     if (cutoff.treatment) cutoff.treatment = merged_indices[*cutoff.treatment];
   }

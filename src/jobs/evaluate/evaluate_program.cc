@@ -4,10 +4,12 @@
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
+#include "jobs/evaluate/budget_evaluation.h"
 #include "jobs/evaluate/evaluation.h"
 #include "jobs/evaluate/group_counter.h"
 #include "jobs/evaluate/labeled_program.h"
 #include "jobs/evaluate/moment_evaluation.h"
+#include "jobs/evaluate/qini_curves.h"
 #include "jobs/evaluate/row_roles.h"
 #include "jobs/evaluate/text_sample_step.h"
 #include "jobs/freeze/freezer.h"
@@ -29,7 +31,7 @@ struct EvaluateParameters {
   Policy policy;
   Settings settings;  // The policy's, with the roles of the evaluated rows.
   bool has_curves = false;
-  bool checks_balance = true;
+  BalanceOptions balance;
   SpellingVariants spelling_variants;
   std::vector<std::string> group_columns;
 };
@@ -41,13 +43,12 @@ EvaluateParameters parse_parameters(const nlohmann::json& parameters) {
   const std::optional<JsonField> groups = field.find_member("groups");
   const std::optional<JsonField> curves = field.find_member("curves");
   Policy policy = parse_policy(field.get_member("policy").get_json().dump());
-  refuse_constraints(policy.settings, "evaluate");
   Settings settings = assign_row_roles(policy.settings, field);
   check_cost_treatments(settings, field);
   return {std::move(policy),
           std::move(settings),
           curves && curves->get_boolean(),
-          parse_balance_options(field).checks_balance,
+          parse_balance_options(field),
           parse_spelling_variants(field),
           groups ? parse_distinct_strings(*groups, 0) : std::vector<std::string>()};
 }
@@ -82,8 +83,8 @@ class EvaluateProgram final : public LabeledProgram {
     add_validation_stage(parameters_.policy, parameters_.settings);
     add_stage([this] { return create_sampling_step(); },
               [this](const ResultEntries& decision) { text_samples_ = read_text_sample_decision(decision); });
-    add_repeated_stage([this] { return create_curve_freezing_step(); },
-                       [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
+    add_freezing_stage(list_curve_scores(), select_curve_bin_count(parameters_.policy), kValidationProgress,
+                       [this](Manifest manifest) { curve_edges_ = std::move(manifest); });
     if (needs_balance_check()) add_balance_stages(parameters_.spelling_variants, {&parameters_.policy});
     add_stage([this] { return create_counting_step(); },
               [this](const ResultEntries& decision) {
@@ -102,6 +103,8 @@ class EvaluateProgram final : public LabeledProgram {
                 if (needs_balance_check())
                   check_decision_weights(parameters_.policy, parameters_.settings, counter_->get_router(), moments_);
               });
+    if (parameters_.policy.allocation) add_budget_stage();
+    if (parameters_.settings.get_treatment_count() > 1) add_qini_stages();
     for (const std::string& name : parameters_.group_columns) {
       add_stage([this, &name] { return create_group_step(name); },
                 [this](const ResultEntries& decision) {
@@ -121,11 +124,13 @@ class EvaluateProgram final : public LabeledProgram {
         parameters_.settings.sums
             ? build_moment_evaluation(policy, parameters_.settings, counter_->get_router(), counts, moments_)
             : build_evaluation(policy, *counter_, counters_, parameters_.has_curves);
+    if (budget_) budget_->extend_evaluation(result);
     result.update(details);
-    result.update(describe_checks(parameters_.checks_balance));
+    result.update(describe_checks(parameters_.balance.checks_balance));
     result.update({{"format", 1},
                    {"treatments", policy.settings.treatment.values},
                    {"groups", groups_},
+                   {"qini", qini_curves_},
                    {"training_overlap", training_overlap}});
     return {result.dump() + "\n", details};
   }
@@ -134,7 +139,7 @@ class EvaluateProgram final : public LabeledProgram {
   static constexpr ProgressRange kSamplingProgress = {kValidationProgress, kValidationProgress};
 
   [[nodiscard]] bool needs_balance_check() const {
-    return parameters_.checks_balance && parameters_.policy.settings.treatment.column;
+    return parameters_.balance.checks_balance && parameters_.policy.settings.treatment.column;
   }
 
   std::unique_ptr<Step> create_sampling_step() {
@@ -150,18 +155,56 @@ class EvaluateProgram final : public LabeledProgram {
     return names;
   }
 
-  // Returns null after the last step, and then sets curve_edges_.
-  std::unique_ptr<Step> create_curve_freezing_step() {
-    if (!freezer_) {
-      adopt_policy_settings(parameters_.settings, list_curve_scores(), select_curve_bin_count(parameters_.policy));
-      freezer_.emplace(context_, nullptr);
-    }
-    std::unique_ptr<Step> step = freezer_->create_step(kSamplingProgress.begin, kSamplingProgress.end);
-    if (!step) {
-      curve_edges_ = freezer_->take_manifest();
-      freezer_.reset();
-    }
-    return step;
+  // The stage computes the exact quantiles of the columns with these `names`.
+  void add_freezing_stage(std::set<std::string> names, uint32_t bin_count, double progress,
+                          std::function<void(Manifest)> set_edges) {
+    if (names.empty()) return;
+    const auto create_step = [=, this, names = std::move(names), set_edges = std::move(set_edges)] {
+      if (!freezer_) {
+        adopt_policy_settings(parameters_.settings, names, bin_count);
+        freezer_.emplace(context_, nullptr);
+      }
+      std::unique_ptr<Step> step = freezer_->create_step(progress, progress);
+      if (!step) {
+        set_edges(freezer_->take_manifest());
+        freezer_.reset();
+      }
+      return step;
+    };
+    add_repeated_stage(create_step, [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
+  }
+
+  // `count_shard` takes the context, the router and a shard.
+  void add_counting_stage(const char* phase, auto count_shard, std::function<void(const Counters&)> apply_counters) {
+    add_stage(
+        [=, this] {
+          return std::make_unique<CounterStep>(
+              phase, ProgressRange{kCountingProgress, kCountingProgress},
+              std::bind_front(count_shard, std::cref(context_), std::cref(counter_->get_router())));
+        },
+        [apply_counters = std::move(apply_counters)](const ResultEntries& decision) {
+          apply_counters(CounterStep::read_decision(decision));
+        });
+  }
+
+  void add_budget_stage() {
+    const std::optional<std::string> rate_column = get_rate_column(parameters_.settings);
+    BudgetEvaluation* budget =
+        &budget_.emplace(parameters_.policy, parameters_.settings,
+                         rate_column && !parameters_.balance.excluded_columns.contains(*rate_column));
+    add_counting_stage("constraints", std::bind_front(&BudgetEvaluation::count_shard, budget),
+                       [this, budget](const Counters& counters) {
+                         budget->set_counters(counters);
+                         if (needs_balance_check()) budget->check_balance();
+                       });
+  }
+
+  void add_qini_stages() {
+    QiniCurves* qini = &qini_.emplace(parameters_.policy, parameters_.settings);
+    add_freezing_stage(qini->list_score_names(), qini->get_bin_count(), kCountingProgress,
+                       std::bind_front(&QiniCurves::set_edges, qini));
+    add_counting_stage("qini", std::bind_front(&QiniCurves::count_shard, qini),
+                       [this, qini](const Counters& counters) { qini_curves_ = qini->describe_curves(counters); });
   }
 
   std::unique_ptr<Step> create_counting_step() {
@@ -192,6 +235,9 @@ class EvaluateProgram final : public LabeledProgram {
   std::optional<PolicyCounter> counter_;
   Counters counters_;
   std::vector<GroupMoments> moments_;
+  std::optional<BudgetEvaluation> budget_;
+  std::optional<QiniCurves> qini_;
+  nlohmann::json qini_curves_ = nlohmann::json::array();
   std::optional<GroupCounter> group_counter_;
   nlohmann::json groups_ = nlohmann::json::array();
 };

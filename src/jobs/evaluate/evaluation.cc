@@ -18,7 +18,7 @@ using Json = nlohmann::json;
 // to which the policy assigns one treatment: a single leaf of a holdout often has no row of some treatment.
 class ValueEstimator {
  public:
-  explicit ValueEstimator(const Policy& policy) : policy_(policy), settings_(policy.settings) {}
+  ValueEstimator(const Policy& policy, const Settings& settings) : policy_(policy), settings_(settings) {}
 
   void add_rows(const std::optional<std::string>& stratum, uint32_t assigned_treatment, CountSpan counts) {
     accumulate_counts(counts, total_counts_);
@@ -99,7 +99,7 @@ class ValueEstimator {
 
 // Returns the values of the assignment that gives the selected rows their rule's treatment, and all others the control.
 Json describe_cutoff_values(const Policy& policy, const DecisionCounts& counts, Range rule_indices) {
-  ValueEstimator estimator(policy);
+  ValueEstimator estimator(policy, policy.settings);
   for (size_t index = rule_indices.begin; index < rule_indices.end; ++index) {
     const PolicyCutoff& rule = policy.cutoffs[index];
     estimator.add_rows(rule.stratum, rule.treatment.value_or(0), counts.selections[index]);
@@ -211,6 +211,12 @@ struct RuleEvaluator {
 
 }  // namespace
 
+Json describe_count_values(const Policy& policy, const Settings& settings, std::span<const AssignedRows> groups) {
+  ValueEstimator estimator(policy, settings);
+  for (const AssignedRows& group : groups) estimator.add_rows(group.leaf->stratum, group.treatment, group.counts);
+  return estimator.describe_values();
+}
+
 Json describe_leaf_rows(const Settings& settings, const PolicyNode& node, CountSpan counts) {
   Json leaf = {{"id", node.id},
                {"treatment", settings.treatment.values[node.treatment]},
@@ -237,7 +243,7 @@ Json describe_rule_rows(const CutoffSettings& cutoff, const PolicyCutoff& rule, 
 Json build_evaluation(const Policy& policy, const PolicyCounter& counter, const Counters& counters, bool has_curves) {
   const DecisionCounts counts = counter.get_decision_counts(counters);
   Json evaluation = {{"counts", convert_counts_to_pairs(counts.total)}, {"cutoffs", Json::array()}};
-  ValueEstimator estimator(policy);
+  ValueEstimator estimator(policy, policy.settings);
   for (size_t index = 0; index < policy.nodes.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];
     if (node.split) continue;

@@ -3,8 +3,21 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "jobs/evaluate/policy_counter.h"
+#include "jobs/evaluate/row_moments.h"
 
 namespace exactsplit {
+
+// Rows of one leaf to which a policy assigns one treatment.
+struct AssignedRows {
+  const PolicyNode* leaf = nullptr;
+  uint32_t treatment = 0;
+  ClassCounts counts;
+  GroupMoments moments;  // Only with sums.
+};
+
+// Returns the member "value" of an evaluation of `groups`, which must have rows, by the payoffs of `settings`.
+nlohmann::json describe_count_values(const Policy& policy, const Settings& settings,
+                                     std::span<const AssignedRows> groups);
 
 // These two return the members of a leaf and of a rule that need no estimate. `violations` lack min_selected_rows.
 nlohmann::json describe_leaf_rows(const Settings& settings, const PolicyNode& node, CountSpan counts);

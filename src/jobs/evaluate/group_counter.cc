@@ -46,8 +46,8 @@ Counters GroupCounter::count_shard(const JobContext& context, RowRange shard) co
     std::vector<uint16_t> bins(rows.size());
     binner_.read_bins(dataset, rows, classes,
                       [&](uint64_t offset, auto batch) { std::ranges::copy(batch, &bins[offset]); });
-    for (const uint32_t offset : offsets)
-      ++counters[policy_.nodes[leaves[offset]].treatment * bin_count + bins[offset]];
+    const std::vector<uint8_t> treatments = router_.decide_treatments(dataset, rows, classes, leaves);
+    for (const uint32_t offset : offsets) ++counters[treatments[offset] * bin_count + bins[offset]];
     for (size_t index = 0; index < cutoff_count; ++index) {
       const std::vector<ScoreResult> results = router_.compare_scores(dataset, rows, classes, index, leaves);
       for (const uint32_t offset : offsets) {

@@ -9,7 +9,6 @@
 
 #include "common/canonical_json.h"
 #include "jobs/checks/weight_check_step.h"
-#include "jobs/evaluate/evaluation.h"
 #include "jobs/evaluate/moment_estimator.h"
 #include "jobs/policy/decision_monitoring.h"
 #include "jobs/policy/row_chunks.h"
@@ -99,15 +98,6 @@ std::vector<GroupMoments> list_remainders(const Policy& policy, const PolicyRout
   return remainders;
 }
 
-Totals convert_to_totals(const GroupMoments& group) {
-  Totals totals{ClassCounts(count_classes(group.size())), {}};
-  for (const RowMoments& moments : group) {
-    totals.counts[get_class_index(totals.sums.size(), kNegativeLabel)] = moments.get_row_count();
-    totals.sums.push_back(moments.weighted);
-  }
-  return totals;
-}
-
 class MomentEvaluator {
  public:
   MomentEvaluator(const Policy& policy, const Settings& settings, const std::vector<GroupMoments>& groups)
@@ -172,6 +162,25 @@ class MomentEvaluator {
 
 }  // namespace
 
+Totals convert_to_totals(const GroupMoments& group) {
+  Totals totals{ClassCounts(count_classes(group.size())), {}};
+  for (const RowMoments& moments : group) {
+    totals.counts[get_class_index(totals.sums.size(), kNegativeLabel)] = moments.get_row_count();
+    totals.sums.push_back(moments.weighted);
+  }
+  return totals;
+}
+
+Json describe_moment_values(const Policy& policy, const Settings& settings, std::span<const AssignedRows> groups) {
+  Assignment assignment(policy);
+  GroupMoments total;
+  for (const AssignedRows& group : groups) {
+    assignment.add_group(group.leaf->stratum, group.treatment, group.moments);
+    accumulate_moments(group.moments, total);
+  }
+  return assignment.describe_values(settings, total);
+}
+
 Counters count_policy_moments(const JobContext& context, const Policy& policy, const PolicyRouter& router,
                               RowRange shard) {
   const auto shard_classes = get_row_classes(context, shard);
@@ -199,22 +208,28 @@ Counters count_policy_moments(const JobContext& context, const Policy& policy, c
                             count_chunk);
 }
 
-void check_leaf_support(const Policy& policy, const Settings& settings, const DecisionCounts& counts) {
+void check_support(const Settings& settings, std::span<const AssignedRows> groups) {
   constexpr size_t kMaxListedLeafCount = 10;
   if (!settings.sums->propensity_column) return;
   std::vector<std::string> findings;
-  for (size_t index = 0; index < policy.nodes.size() && findings.size() < kMaxListedLeafCount; ++index) {
-    const PolicyNode& node = policy.nodes[index];
-    const uint64_t row_count = count_rows(counts.leaves[index]);
-    if (row_count == 0 || count_treatment_rows(counts.leaves[index], node.treatment) > 0) continue;
-    findings.push_back(fmt::format("none of the {} rows of leaf {} got its treatment {}", row_count,
-                                   format_node_id(node), quote_text(settings.treatment.values[node.treatment])));
+  for (const auto& [leaf, treatment, counts, moments] : groups) {
+    if (count_rows(counts) == 0 || count_treatment_rows(counts, treatment) > 0) continue;
+    findings.push_back(fmt::format("none of the {} rows of leaf {} got its treatment {}", count_rows(counts),
+                                   format_node_id(*leaf), quote_text(settings.treatment.values[treatment])));
+    if (findings.size() == kMaxListedLeafCount) break;
   }
   if (findings.empty()) return;
   throw_invalid_input(
       "cannot estimate the policy's value: {}; use more rows, from a logging policy that gave each treatment a "
       "probability above 0",
       fmt::join(findings, ", and "));
+}
+
+void check_leaf_support(const Policy& policy, const Settings& settings, const DecisionCounts& counts) {
+  if (policy.allocation) return;
+  std::vector<AssignedRows> groups;
+  for (const PolicyNode& node : policy.nodes) groups.push_back({&node, node.treatment, counts.leaves[groups.size()]});
+  check_support(settings, groups);
 }
 
 void check_decision_weights(const Policy& policy, const Settings& settings, const PolicyRouter& router,

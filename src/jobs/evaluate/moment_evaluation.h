@@ -3,6 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <vector>
 
+#include "jobs/evaluate/evaluation.h"
 #include "jobs/evaluate/row_moments.h"
 #include "jobs/policy/decision_counts.h"
 
@@ -15,8 +16,17 @@ namespace exactsplit {
 Counters count_policy_moments(const JobContext& context, const Policy& policy, const PolicyRouter& router,
                               RowRange shard);
 
-// Throws kRefused if `settings` have propensities, and a leaf has rows, but none that got its treatment.
+// Throws kRefused if `settings` have propensities, and a group has rows, but none that got its treatment.
+void check_support(const Settings& settings, std::span<const AssignedRows> groups);
+// The same for the leaves, unless the policy's constraints replace their treatments.
 void check_leaf_support(const Policy& policy, const Settings& settings, const DecisionCounts& counts);
+
+// Returns the row counts, as those of the negative label, and the sums with w.
+Totals convert_to_totals(const GroupMoments& group);
+
+// Like describe_count_values.
+nlohmann::json describe_moment_values(const Policy& policy, const Settings& settings,
+                                      std::span<const AssignedRows> groups);
 
 // Throws kRefused if the treatments' weights depend on the leaves of a stratum, or on the selection of a cutoff.
 void check_decision_weights(const Policy& policy, const Settings& settings, const PolicyRouter& router,

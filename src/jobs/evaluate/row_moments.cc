@@ -22,6 +22,18 @@ std::vector<uint32_t> read_sampling_weights(JobContext context, RowRange rows, s
 
 }  // namespace
 
+// Since k <= w, the limits on w and w y hold for all sums.
+void RowMoments::add_row(RowTerms row) {
+  weighted.add_row(row.weight, row.amount);
+  sampled.add_row(row.sampling_weight, row.amount);
+  const Int128 product = Int128{row.weight} * row.sampling_weight;
+  mixed += {.weight = 1,
+            .squared_weight = product,
+            .amount = Int128{row.amount != 0},
+            .cross_product = product * row.amount,
+            .squared_amount = product * row.amount * row.amount};
+}
+
 RowMoments& RowMoments::operator+=(const RowMoments& other) {
   for (const auto member : kMomentMembers) this->*member += other.*member;
   return *this;
@@ -44,28 +56,12 @@ Int128 sum_sampling_weights(const GroupMoments& group) {
 }
 
 ChunkMoments::ChunkMoments(const JobContext& context, RowRange rows, std::span<const uint8_t> classes)
-    : classes_(classes), chunk_(read_chunk_amounts(context, rows, classes)) {
+    : classes_(classes) {
+  if (!context.job->settings.sums) return;
+  chunk_ = read_chunk_amounts(context, rows, classes);
   const SumSettings& sums = *context.job->settings.sums;
   if (!sums.weight_column) return;
   sampling_weights_ = sums.propensity_column ? read_sampling_weights(context, rows, classes) : chunk_.weights;
-}
-
-// Since k <= w, the limits on w and w y hold for all sums.
-void ChunkMoments::add_row(size_t offset, GroupMoments& group) const {
-  const uint32_t treatment = get_class_treatment(classes_[offset]);
-  const bool is_positive = classes_[offset] == get_class_index(treatment, kPositiveLabel);
-  const int64_t amount = chunk_.amounts.empty() ? int64_t{is_positive} : chunk_.amounts[offset];
-  const int64_t weight = chunk_.weights.empty() ? 1 : chunk_.weights[offset];
-  const int64_t sampling_weight = sampling_weights_.empty() ? 1 : sampling_weights_[offset];
-  RowMoments& moments = group[treatment];
-  moments.weighted.add_row(weight, amount);
-  moments.sampled.add_row(sampling_weight, amount);
-  const Int128 product = Int128{weight} * sampling_weight;
-  moments.mixed += {.weight = 1,
-                    .squared_weight = product,
-                    .amount = Int128{is_positive},
-                    .cross_product = product * amount,
-                    .squared_amount = product * amount * amount};
 }
 
 uint64_t count_moment_counters(uint64_t group_count, uint32_t treatment_count) {

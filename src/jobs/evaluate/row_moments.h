@@ -12,6 +12,12 @@
 // sampling weight k, which is w without the propensity.
 namespace exactsplit {
 
+struct RowTerms {
+  int64_t amount = 0;
+  int64_t weight = 1;
+  int64_t sampling_weight = 1;
+};
+
 // The sums over some rows of one treatment.
 struct RowMoments {
   TreatmentSums weighted;  // With w.
@@ -20,6 +26,7 @@ struct RowMoments {
 
   [[nodiscard]] uint64_t get_row_count() const { return static_cast<uint64_t>(mixed.weight); }
   [[nodiscard]] uint64_t get_nonzero_row_count() const { return static_cast<uint64_t>(mixed.amount); }
+  void add_row(RowTerms row);
   RowMoments& operator+=(const RowMoments& other);
   RowMoments& operator-=(const RowMoments& other);
 };
@@ -35,11 +42,18 @@ Int128 sum_sampling_weights(const GroupMoments& group);
 // The amounts and weights of one chunk. Thread-safe.
 class ChunkMoments {
  public:
-  // Follows the validation step of a job with sums. `classes` must outlive the object. Throws as Dataset's reads do.
+  // Follows the validation step. `classes` must outlive the object. Throws as Dataset's reads do.
   ChunkMoments(const JobContext& context, RowRange rows, std::span<const uint8_t> classes);
 
-  // Adds an unfiltered row.
-  void add_row(size_t offset, GroupMoments& group) const;
+  // These take an unfiltered row. Without an outcome, its amount is its label.
+  [[nodiscard]] RowTerms get_terms(size_t offset) const {
+    return {
+        chunk_.amounts.empty() ? int64_t{get_class_label(classes_[offset]) == kPositiveLabel} : chunk_.amounts[offset],
+        chunk_.weights.empty() ? 1 : chunk_.weights[offset], sampling_weights_.empty() ? 1 : sampling_weights_[offset]};
+  }
+  void add_row(size_t offset, GroupMoments& group) const {
+    group[get_class_treatment(classes_[offset])].add_row(get_terms(offset));
+  }
 
  private:
   std::span<const uint8_t> classes_;

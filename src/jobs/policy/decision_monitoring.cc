@@ -112,17 +112,35 @@ Json monitor_decisions(const Policy& policy, const PolicyRouter& router, const D
   return {{"stability", stability}, {"violations", violations}};
 }
 
+Rational compute_limit_usage(const LimitSettings& limit, std::span<const Rational> sizes) {
+  Rational usage = 0;
+  Rational total_size = 0;
+  for (size_t treatment = 0; treatment < sizes.size(); ++treatment) {
+    usage += limit.coefficients[treatment] * sizes[treatment];
+    total_size += sizes[treatment];
+  }
+  return limit.kind == LimitKind::kCost || total_size == 0 ? usage : usage / total_size;
+}
+
+void monitor_limit(const Settings& settings, size_t index, const Rational& usage, Json& summary) {
+  const LimitSettings& limit = settings.constraints->limits[index];
+  if (usage <= limit.maximum) return;
+  summary["violations"].push_back({{"cutoff", nullptr}, {"limit", index}, {"constraint", get_maximum_key(limit.kind)}});
+}
+
+Json describe_treatment_row_counts(const Settings& settings, std::span<const uint64_t> row_counts) {
+  Json counts;
+  for (size_t index = 0; index < row_counts.size(); ++index)
+    counts[settings.treatment.values[index]] = row_counts[index];
+  return counts;
+}
+
 void monitor_limits(const Settings& settings, std::span<const uint64_t> treatment_row_counts, Json& summary) {
-  for (size_t index = 0; index < treatment_row_counts.size(); ++index)
-    summary["treatment_row_counts"][settings.treatment.values[index]] = treatment_row_counts[index];
+  summary["treatment_row_counts"] = describe_treatment_row_counts(settings, treatment_row_counts);
+  const std::vector<Rational> sizes(treatment_row_counts.begin(), treatment_row_counts.end());
   for (size_t index = 0; index < settings.constraints->limits.size(); ++index) {
     const LimitSettings& limit = settings.constraints->limits[index];
-    Rational usage = 0;
-    for (size_t treatment = 0; treatment < limit.coefficients.size(); ++treatment)
-      usage += limit.coefficients[treatment] * treatment_row_counts[treatment];
-    if (usage <= limit.maximum * (limit.kind == LimitKind::kCost ? 1 : count_rows(treatment_row_counts))) continue;
-    summary["violations"].push_back(
-        {{"cutoff", nullptr}, {"limit", index}, {"constraint", get_maximum_key(limit.kind)}});
+    if (limit.kind != LimitKind::kRate) monitor_limit(settings, index, compute_limit_usage(limit, sizes), summary);
   }
 }
 

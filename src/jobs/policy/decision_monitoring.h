@@ -21,6 +21,15 @@ double compute_psi_noise_limit(double category_count, double row_count, double t
 // Returns the members "stability" and "violations" of docs/analysis.md.
 nlohmann::json monitor_decisions(const Policy& policy, const PolicyRouter& router, const DecisionCounts& counts);
 
+// Returns the usage of a share or cost limit. `sizes` are the rows that get each treatment, or their weights.
+Rational compute_limit_usage(const LimitSettings& limit, std::span<const Rational> sizes);
+
+// Adds a violation to the result of monitor_decisions if `usage` exceeds settings.constraints->limits[index].
+void monitor_limit(const Settings& settings, size_t index, const Rational& usage, nlohmann::json& summary);
+
+// Returns an object with the row count of each treatment's name.
+nlohmann::json describe_treatment_row_counts(const Settings& settings, std::span<const uint64_t> row_counts);
+
 // Adds to the result of monitor_decisions the rows that get each treatment, and the violations of the share and cost
 // limits of settings.constraints.
 void monitor_limits(const Settings& settings, std::span<const uint64_t> treatment_row_counts, nlohmann::json& summary);

@@ -328,4 +328,19 @@ std::vector<ScoreResult> PolicyRouter::compare_allocation_scores(const Dataset& 
   return results;
 }
 
+std::vector<uint8_t> PolicyRouter::decide_treatments(const Dataset& dataset, RowRange rows,
+                                                     std::span<const uint8_t> classes,
+                                                     std::span<const uint32_t> leaves) const {
+  std::vector<uint8_t> treatments(leaves.size());
+  if (!policy_.allocation) {
+    std::ranges::transform(leaves, treatments.begin(), [this](uint32_t leaf) { return policy_.nodes[leaf].treatment; });
+    return treatments;
+  }
+  std::ranges::transform(leaves, compare_allocation_scores(dataset, rows, classes, leaves), treatments.begin(),
+                         [this](uint32_t leaf, ScoreResult result) {
+                           return result == ScoreResult::kSelected ? policy_.allocation->leaves[leaf].treatment : 0;
+                         });
+  return treatments;
+}
+
 }  // namespace exactsplit

@@ -71,6 +71,11 @@ class PolicyRouter {
                                                                    std::span<const uint8_t> classes,
                                                                    std::span<const uint32_t> leaves) const;
 
+  // Returns the treatment of each of `rows`: that of policy.allocation, or else of its leaf.
+  [[nodiscard]] std::vector<uint8_t> decide_treatments(const Dataset& dataset, RowRange rows,
+                                                       std::span<const uint8_t> classes,
+                                                       std::span<const uint32_t> leaves) const;
+
  private:
   // Depth, feature, and whether the feature is categorical.
   using PassKey = std::tuple<int, std::string, bool>;

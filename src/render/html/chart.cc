@@ -64,6 +64,10 @@ Markup render_chart(const Chart& chart) {
   std::string limits;
   for (const double rate : chart.selection_rate_limits) limits += format_vertical_line(rate);
   for (const double value : chart.value_limits) limits += format_horizontal_line(axis.get_position(value));
+  if (chart.has_chord) {
+    limits += fmt::format("M0 {:.1f}L{} {:.1f}", axis.get_position(0), kPlotWidth,
+                          axis.get_position(chart.points.back().value));
+  }
 
   std::string path;
   std::string feasible_path;

@@ -17,6 +17,7 @@ struct Chart {
   std::vector<double> selection_rate_limits;  // Drawn as vertical lines.
   std::vector<double> value_limits;           // Drawn as horizontal lines.
   std::vector<Point> points;                  // In ascending order of selection_rate.
+  bool has_chord = false;                     // Draws a line from the origin to the last point, like a limit.
 };
 
 // Returns an SVG element. Thread-safe.

@@ -47,7 +47,7 @@ constexpr char kPage[] = R"(<!DOCTYPE html>
 <body>
 <h1>Policy report: {0}</h1>
 <nav><a href="#tree">Tree</a> <a href="#leaves">Leaves</a> {2}</nav>
-{3}{4}{5}</body>
+{3}{4}{5}{6}</body>
 </html>
 )";
 
@@ -56,12 +56,13 @@ constexpr char kPage[] = R"(<!DOCTYPE html>
 std::string render_report_page(const EvaluationView& evaluation, const std::vector<std::string>& input_paths) {
   const Settings& settings = evaluation.policy.settings;
   Markup links;
+  if (evaluation.has_qini_curves()) links += format_markup(R"(<a href="#qini">Qini curves</a> )");
   for (size_t index = 0; index < settings.cutoffs.size() && !evaluation.has_sums(); ++index) {
     links += format_markup(R"(<a href="#cutoff-{}">Cutoff {}</a> )", index, format_name(settings.cutoffs[index].name));
   }
   return format_markup(kPage, format_name(settings.label.column), Markup{kStyleSheet}, links,
                        render_summary_sections(evaluation, input_paths), render_tree_sections(evaluation),
-                       render_cutoff_sections(evaluation))
+                       render_qini_section(evaluation), render_cutoff_sections(evaluation))
       .html;
 }
 

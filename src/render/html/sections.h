@@ -12,6 +12,9 @@ Markup render_summary_sections(const EvaluationView& evaluation, const std::vect
 // A diagram of the tree, each leaf's rule and evidence, and its uplift by treatment.
 Markup render_tree_sections(const EvaluationView& evaluation);
 
+// The Qini curves of the tree and the scores, if the policy has a treatment.
+Markup render_qini_section(const EvaluationView& evaluation);
+
 // The curves and the strategy table of each cutoff in each of its scopes.
 Markup render_cutoff_sections(const EvaluationView& evaluation);
 

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "common/canonical_json.h"
+#include "render/allocation_text.h"
 #include "render/evidence_text.h"
 #include "render/html/sections.h"
 #include "render/monitoring_text.h"
@@ -52,8 +53,8 @@ Markup render_verdict(const EvaluationView& evaluation) {
   } else if (evaluation.has_treatments()) {
     const Json& values = result.at("value");
     const std::string best_single = "giving everyone " + describe_best_single_treatment(evaluation);
-    findings.push_back(
-        fmt::format("The policy's tree {}.", describe_difference(values.at("policy_minus_control"), "the control")));
+    findings.push_back(fmt::format("The policy{} {}.", evaluation.policy.allocation ? ", with its limits," : "'s tree",
+                                   describe_difference(values.at("policy_minus_control"), "the control")));
     findings.push_back(fmt::format("It {}.", describe_difference(values.at("policy_minus_best_single"), best_single)));
     if (evaluation.has_sums()) {
       findings.push_back(
@@ -138,6 +139,13 @@ Markup render_summary_sections(const EvaluationView& evaluation, const std::vect
   Markup sections = format_markup(R"({}{}<div class="columns">{}{}</div>)", render_verdict(evaluation),
                                   render_settings(evaluation, input_paths), render_table(build_value_table(evaluation)),
                                   render_table(build_stability_table(evaluation.result.at("stability"))));
+  if (evaluation.policy.allocation) {
+    sections += format_markup(
+        R"(<h2 id="limits">Limits</h2><p>A leaf's selected rows get its treatment, and all others the control. A cost is )"
+        "the total of these rows, so it grows with their number. The sections on the tree show each leaf's treatment "
+        "without limits.</p>{}{}",
+        render_table(build_limit_table(evaluation)), render_table(build_allocation_table(evaluation)));
+  }
   for (const Json& grouping : evaluation.result.at("groups")) {
     sections += format_markup(
         "<h2>Groups by {}</h2><p>The share of each group that gets a decision, and its ratio to the reference: the "

@@ -1,0 +1,177 @@
+#include "jobs/evaluate/budget_evaluation.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "common/canonical_json.h"
+#include "jobs/checks/evaluation_balance.h"
+#include "jobs/checks/weight_check_step.h"
+#include "jobs/policy/decision_monitoring.h"
+#include "jobs/policy/row_chunks.h"
+#include "model/constraint_settings.h"
+#include "scoring/sum_estimates.h"
+
+namespace exactsplit {
+namespace {
+
+using Json = nlohmann::json;
+
+// The counters begin with the rows that lack the rate column's value. The class counts of the groups and of the event
+// groups follow, and then, with sums, the moments of both.
+constexpr size_t kMissingEventIndex = 0;
+constexpr size_t kFirstCountIndex = 1;
+
+}  // namespace
+
+BudgetEvaluation::BudgetEvaluation(const Policy& policy, const Settings& settings, bool reads_rate_column)
+    : policy_(policy),
+      settings_(settings),
+      rate_column_(reads_rate_column ? get_rate_column(settings) : std::nullopt) {}
+
+size_t BudgetEvaluation::get_counter_count() const {
+  return kFirstCountIndex + 2 * get_group_count() * settings_.get_class_count() +
+         (settings_.sums ? count_moment_counters(2 * get_group_count(), settings_.get_treatment_count()) : 0);
+}
+
+Counters BudgetEvaluation::count_shard(const JobContext& context, const PolicyRouter& router, RowRange shard) const {
+  const auto shard_classes = get_row_classes(context, shard);
+  const Dataset& dataset = *context.dataset;
+  const auto count_chunk = [&](RowRange rows, Counters& counters) {
+    const auto classes = std::span(*shard_classes).subspan(rows.begin - shard.begin, rows.size());
+    const std::vector<uint32_t> leaves = router.route_rows(dataset, rows, classes);
+    const std::vector<uint8_t> treatments = router.decide_treatments(dataset, rows, classes, leaves);
+    const ChunkMoments chunk(context, rows, classes);
+    std::vector moments(settings_.sums ? 2 * get_group_count() : 0, GroupMoments(settings_.get_treatment_count()));
+    const auto count_row = [&](size_t offset, size_t first_group, RowTerms row) {
+      const size_t group = first_group + 2 * leaves[offset] + (treatments[offset] != 0);
+      const uint32_t treatment = get_class_treatment(classes[offset]);
+      ++counters[kFirstCountIndex + group * settings_.get_class_count() + get_class_index(treatment, row.amount != 0)];
+      if (!moments.empty()) moments[group][treatment].add_row(row);
+    };
+    for (const uint32_t offset : list_unfiltered_offsets(classes)) count_row(offset, 0, chunk.get_terms(offset));
+    const auto count_event = [&](size_t offset, double value) {
+      if (classes[offset] == kFilteredRowClass) return;
+      counters[kMissingEventIndex] += std::isnan(value);
+      RowTerms row = chunk.get_terms(offset);
+      row.amount = value > 0;
+      count_row(offset, get_group_count(), row);
+    };
+    if (rate_column_) visit_numbers(dataset, *rate_column_, rows, classes, count_event);
+    std::ranges::copy_backward(encode_moments(moments), counters.end());
+  };
+  std::vector<std::string> column_names = router.list_read_columns();
+  std::ranges::move(settings_.list_summed_columns(), std::back_inserter(column_names));
+  if (rate_column_) column_names.push_back(*rate_column_);
+  return sum_chunk_counters(context, shard, column_names, get_counter_count(), count_chunk);
+}
+
+void BudgetEvaluation::set_counters(const Counters& counters) {
+  if (counters[kMissingEventIndex] > 0) {
+    throw_invalid_input(
+        "cannot estimate the rate of column {}: it is missing in {} rows; write 0 in the rows without the event, or "
+        "pass --exclude COLUMN to omit that limit",
+        quote_text(rate_column_.value()), counters[kMissingEventIndex]);
+  }
+  const size_t class_count = settings_.get_class_count();
+  const CountSpan counts = std::span(counters).subspan(kFirstCountIndex, 2 * get_group_count() * class_count);
+  std::vector<GroupMoments> moments =
+      decode_moments(std::span(counters).subspan(kFirstCountIndex + counts.size()), settings_.get_treatment_count());
+  moments.resize(2 * get_group_count());
+  for (size_t index = 0; index < moments.size(); ++index) {
+    const size_t node_index = index % get_group_count() / 2;
+    const CountSpan group_counts = counts.subspan(index * class_count, class_count);
+    (index < get_group_count() ? groups_ : event_groups_)
+        .push_back({&policy_.nodes[node_index],
+                    index % 2 == 0 ? 0 : policy_.allocation->leaves[node_index].treatment,
+                    {group_counts.begin(), group_counts.end()},
+                    std::move(moments[index])});
+  }
+  if (settings_.sums) check_support(settings_, groups_);
+}
+
+void BudgetEvaluation::check_balance() const {
+  std::map<std::optional<std::string>, std::vector<const AssignedRows*>> groups_by_stratum;
+  for (const AssignedRows& group : groups_) groups_by_stratum[group.leaf->stratum].push_back(&group);
+  for (const auto& [stratum, groups] : groups_by_stratum) {
+    const std::string grouping = "the selection of the constraints" + format_stratum_suffix(stratum);
+    std::vector<ClassCounts> counts;
+    std::vector<Totals> totals;
+    for (const AssignedRows* group : groups) {
+      counts.push_back(group->counts);
+      totals.push_back(convert_to_totals(group->moments));
+    }
+    if (!settings_.sums) {
+      check_group_balance(counts, grouping);
+    } else if (are_weights_unbalanced(settings_, totals)) {
+      throw_unbalanced_weights(settings_, grouping);
+    }
+  }
+}
+
+Json BudgetEvaluation::describe_values(const Settings& settings, std::span<const AssignedRows> groups) const {
+  return settings.sums ? describe_moment_values(policy_, settings, groups)
+                       : describe_count_values(policy_, settings, groups);
+}
+
+Json BudgetEvaluation::describe_leaf(size_t node_index) const {
+  const LeafAllocation& allocation = policy_.allocation->leaves[node_index];
+  const AssignedRows& selection = groups_[2 * node_index + 1];
+  const uint64_t row_count = count_rows(selection.counts);
+  return {{"treatment", settings_.treatment.values[allocation.treatment]},
+          {"threshold", allocation.threshold ? Json(format_number(*allocation.threshold)) : Json()},
+          {"row_count", row_count},
+          {"counts", convert_counts_to_pairs(selection.counts)},
+          {"uplift", row_count == 0 ? Json() : describe_values(settings_, {&selection, 1}).at("policy_minus_control")}};
+}
+
+Json BudgetEvaluation::estimate_event_rate() const {
+  if (!rate_column_) return nullptr;
+  Settings settings = settings_;
+  std::ranges::fill(settings.payoffs, std::array<Rational, 2>{0, 1});
+  if (settings.sums) settings.sums->resolution.reset();
+  return describe_values(settings, event_groups_).at("policy");
+}
+
+void BudgetEvaluation::add_limits(Json& evaluation) const {
+  const bool has_weights = settings_.sums && settings_.sums->weight_column;
+  std::vector<uint64_t> row_counts(settings_.get_treatment_count());
+  std::vector<Rational> sizes(row_counts.size());
+  for (const AssignedRows& group : groups_) {
+    row_counts[group.treatment] += count_rows(group.counts);
+    sizes[group.treatment] += has_weights
+                                  ? Rational(convert_to_integer(sum_sampling_weights(group.moments))) / kWeightScale
+                                  : Rational(count_rows(group.counts));
+  }
+  evaluation["treatment_row_counts"] = describe_treatment_row_counts(settings_, row_counts);
+  for (size_t index = 0; const LimitSettings& limit : settings_.constraints->limits) {
+    Json entry = {{"constraint", get_maximum_key(limit.kind)},
+                  {"maximum", round_to_double(limit.maximum)},
+                  {"training_usage", policy_.allocation->limits[index].usage},
+                  {"usage", nullptr},
+                  {"slack", nullptr}};
+    std::optional<Rational> usage;
+    if (limit.kind != LimitKind::kRate) {
+      usage = compute_limit_usage(limit, sizes);
+    } else if (const Json& interval = entry["interval"] = estimate_event_rate(); !interval.is_null()) {
+      usage = interval.at("estimate").get<double>();
+    }
+    if (usage) {
+      entry.update({{"usage", round_to_double(*usage)}, {"slack", round_to_double(limit.maximum - *usage)}});
+      monitor_limit(settings_, index, *usage, evaluation);
+    }
+    evaluation["limits"].push_back(std::move(entry));
+    ++index;
+  }
+}
+
+void BudgetEvaluation::extend_evaluation(Json& evaluation) const {
+  evaluation["unconstrained_value"] = std::exchange(evaluation.at("value"), describe_values(settings_, groups_));
+  for (size_t node_index = 0, leaf_index = 0; node_index < policy_.nodes.size(); ++node_index) {
+    if (!policy_.nodes[node_index].split)
+      evaluation.at("leaves").at(leaf_index++)["allocation"] = describe_leaf(node_index);
+  }
+  add_limits(evaluation);
+}
+
+}  // namespace exactsplit
