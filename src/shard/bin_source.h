@@ -108,8 +108,10 @@ class BinSource {
   // Starts to read the column's blocks that are on disk.
   void prefetch_column(RowRange shard, const ManifestColumn& column) const;
 
-  // Bins and caches a column whose `values`, one for each row of `shard`, are already in memory.
-  void insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const;
+  // Bins and caches a column whose `values`, one for each row of `shard`, are already in memory. `bins` has their bins,
+  // or is empty.
+  void insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values,
+                     std::span<const uint16_t> bins) const;
 
   // Returns whether this worker has the column's blocks for all rows of `shard`. Then reads need no input.
   [[nodiscard]] bool has_blocks(RowRange shard, const ManifestColumn& column) const;
@@ -153,6 +155,7 @@ class BinSource {
     PieceFilter needs_block;
     BlockConsumer consume_block;
     const NumericBatch* values = nullptr;
+    std::span<const uint16_t> bins;  // Of `values`, or empty.
   };
   void read_input(const ShardPieces& shard, const ManifestColumn& column, const InputRead& read,
                   const BinOutput& output) const;

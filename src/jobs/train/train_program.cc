@@ -43,9 +43,7 @@ class TrainProgram final : public StagedProgram {
  public:
   explicit TrainProgram(const JobContext& context)
       : freezing_(context, get_manifest_progress(context),
-                  [this](RowRange shard, const ManifestColumn& column, NumericValueSpan values) {
-                    source_.insert_column(shard, column, values);
-                  }),
+                  [this](auto&&... arguments) { source_.insert_column(arguments...); }),
         context_(freezing_.get_context()),
         source_(context_) {
     add_repeated_stage([this] { return freezing_.create_step(); },
