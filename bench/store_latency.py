@@ -24,6 +24,7 @@ sys.path += [str(REPOSITORY / "tests"), str(REPOSITORY / "tests/integration")]
 from deployment import FINAL_STATES, Deployment
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET
+from users import create_user
 
 
 @dataclass
@@ -68,6 +69,8 @@ def run_job(program: Path, run_index: int, options: argparse.Namespace, director
         Deployment(directory, f"s3://{BUCKET}/store", proxy.variables) as deployment,
     ):
         workers = [deployment.start_worker(program=program) for _ in range(options.workers)]
+        if options.token:
+            workers[0] = create_user(deployment, workers[0], "analyst", "analyst", [directory])
         workers[0].run_job(deployment.generate_job(row_count=1000))  # Opens connections.
         job = deployment.generate_job(row_count=2000 + run_index)
         if options.cite_manifest:
@@ -100,6 +103,7 @@ def main() -> None:
     parser.add_argument("--wait-ms", type=int, default=500, help="of each status request, by default as the clients'")
     parser.add_argument("--workers", type=int, default=1)
     parser.add_argument("--cite-manifest", action="store_true")
+    parser.add_argument("--token", action="store_true", help="submit with an analyst's token")
     parser.add_argument("--chain", action="store_true", help="print the serial chain")
     parser.add_argument("--all", action="store_true", help="print all requests")
     options = parser.parse_args()

@@ -139,6 +139,10 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Checks that ignore names](name-blind-checks.md)
 - [The exported SQL owns its scan](sql-scan.md)
 
+## Access
+
+- [Users' tokens](users.md)
+
 ## Source
 
 - [Source layers and reader rules](source-layers.md)
