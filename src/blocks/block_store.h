@@ -13,6 +13,7 @@
 #include "blocks/block_directory.h"
 #include "blocks/block_index.h"
 #include "blocks/block_reader.h"
+#include "blocks/shared_scans.h"
 #include "cache/cache.h"
 #include "cache/disk_tier.h"
 
@@ -58,6 +59,8 @@ class BlockStore final : private DiskSharer {
 
   [[nodiscard]] bool is_enabled() const { return options_.disk_bytes != 0; }
   [[nodiscard]] bool is_temporary() const { return options_.is_temporary; }
+  // Also works while the store is disabled.
+  [[nodiscard]] SharedScans& get_shared_scans() { return shared_scans_; }
 
   // Methods that take `usage` must be called between these two. `cache` is the job's.
   void start_job(BlockUsage& usage);
@@ -169,6 +172,7 @@ class BlockStore final : private DiskSharer {
   bool is_write_stalled_ = false;  // Until any write ends.
   bool has_logged_failure_ = false;
   BlockStoreStatistics statistics_;
+  SharedScans shared_scans_{options_.memory_bytes / 6};
   BlockReader reader_{max_queue_bytes_};
   IoThreadPool cleanup_thread_{1};
   std::array<Writer, 8> writers_;

@@ -62,6 +62,10 @@ struct JobBlocks::Implementation {
     return store != nullptr && !is_memory_only() && (usage.is_preparation || !store->is_temporary());
   }
 
+  [[nodiscard]] bool is_scan_shared() const {
+    return worker_store != nullptr && worker_store->get_shared_scans().is_shared(scan_id);
+  }
+
   void write_block(const BlockKey& key, const SharedBuffer& content) {
     const Clock::time_point now = Clock::now();
     const Clock::duration remaining_wait =
@@ -94,6 +98,15 @@ struct JobBlocks::Implementation {
   }
 
   SharedBuffer find_local_block(const BlockKey& key, BlockMemory memory) {
+    if (memory == BlockMemory::kBypass || !is_scan_shared()) return load_local_block(key, memory);
+    const CacheKey cache_key = get_cache_key(key);
+    const std::shared_ptr<void> claim = worker_store->get_shared_scans().claim_key(cache_key.name);
+    SharedBuffer content = load_local_block(key, BlockMemory::kBypass);
+    if (content) worker_store->get_shared_scans().retain_block(cache, cache_key, content);
+    return content;
+  }
+
+  SharedBuffer load_local_block(const BlockKey& key, BlockMemory memory) {
     if (SharedBuffer content = find_in_cache(key)) return content;
     SharedBuffer content = store != nullptr ? store->read_block(usage, key, cache) : nullptr;
     // A temporary worker would not repay the page faults of a second copy in memory.
@@ -136,6 +149,8 @@ struct JobBlocks::Implementation {
   BlockStore* const store = worker_store != nullptr && worker_store->is_enabled() ? worker_store : nullptr;
   const Clock::time_point start_time = Clock::now();
   std::once_flag configuration;
+  std::atomic<uint64_t> scan_id = 0;
+  std::shared_ptr<void> scan_membership;
   InputLabel label;
   bool has_other_holders = false;
   BlockUsage usage;
@@ -168,6 +183,22 @@ void JobBlocks::configure_job(const BlockJobOptions& options) {
   });
 }
 
+void JobBlocks::join_scan(uint64_t scan_id) {
+  Implementation& job = *implementation_;
+  uint64_t previous_id = 0;
+  if (job.worker_store != nullptr && job.scan_id.compare_exchange_strong(previous_id, scan_id))
+    job.scan_membership = job.worker_store->get_shared_scans().join_scan(scan_id);
+}
+
+uint64_t JobBlocks::get_scan_id() const { return implementation_->scan_id; }
+
+bool JobBlocks::is_scan_shared() const { return implementation_->is_scan_shared(); }
+
+std::shared_ptr<void> JobBlocks::claim_construction(const BlockKey& key) {
+  if (!is_scan_shared()) return nullptr;
+  return implementation_->worker_store->get_shared_scans().claim_key("construction/" + get_cache_key(key).name);
+}
+
 std::shared_ptr<BlockArchive> JobBlocks::open_archive(const std::string& uri) {
   Implementation& job = *implementation_;
   const std::lock_guard lock(job.archive_mutex);
@@ -186,14 +217,18 @@ std::vector<RecordedBlock> JobBlocks::record_blocks(bool keeps_contents, const s
 SharedBuffer JobBlocks::insert_block(const BlockKey& key, Buffer content, BlockMemory memory) {
   Implementation& job = *implementation_;
   if (job.worker_store != nullptr && !job.usage.is_preparation) job.worker_store->record_cached_block(key);
+  const bool is_shared = memory == BlockMemory::kKeep && job.is_scan_shared();
   SharedBuffer kept;
   if (job.is_persistent()) {
     kept = job.keep_block(key, std::make_shared<Buffer>(std::move(content)), memory);
     job.write_block(key, kept);
   } else {
+    // A shared scan displaces blocks from memory without spilling them.
+    const SpillPolicy spill_policy = is_shared ? SpillPolicy::kAlways : SpillPolicy::kAllowed;
     kept = job.cache.insert_buffer(get_cache_key(key), std::move(content),
-                                   job.is_memory_only() ? SpillPolicy::kNever : SpillPolicy::kAllowed);
+                                   job.is_memory_only() ? SpillPolicy::kNever : spill_policy);
   }
+  if (is_shared) job.worker_store->get_shared_scans().retain_block(job.cache, get_cache_key(key), kept);
   job.mark_block_new(key);
   record_block(key, kept->size(), /*is_new=*/true, kept);
   return kept;
@@ -229,6 +264,7 @@ bool JobBlocks::would_spill_block(uint64_t size_bytes) const {
 void JobBlocks::prefetch_block(const BlockKey& key) {
   Implementation& job = *implementation_;
   const CacheKey cache_key = get_cache_key(key);
+  if (job.is_scan_shared() && job.worker_store->get_shared_scans().is_claimed(cache_key.name)) return;
   if (job.cache.contains_entry(cache_key)) return job.cache.prefetch_buffer(cache_key);
   if (job.use_stored_block(key)) {
     if (!job.usage.is_preparation) job.store->prefetch_block(job.usage, key, job.cache);

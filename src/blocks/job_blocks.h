@@ -55,6 +55,16 @@ class JobBlocks {
   // Call it before any block is used. Only the first call has an effect.
   void configure_job(const BlockJobOptions& options);
 
+  // Makes the job share the blocks that it loads with the running jobs that pass the same `scan_id`, which is not 0.
+  // Only the first call has an effect.
+  void join_scan(uint64_t scan_id);
+  // Returns 0 before join_scan.
+  [[nodiscard]] uint64_t get_scan_id() const;
+  [[nodiscard]] bool is_scan_shared() const;
+  // Call it before building the block, and look for the block again unless the result is null. Waits briefly while
+  // another thread holds the result for the same key.
+  [[nodiscard]] std::shared_ptr<void> claim_construction(const BlockKey& key);
+
   // Keeps `content`, from JobCache::allocate_buffer, unless `key` exists or there is no room. Returns the content in
   // all cases. The block can be found at once, and is written in the background. May wait briefly for the write queue.
   SharedBuffer insert_block(const BlockKey& key, Buffer content, BlockMemory memory = BlockMemory::kKeep);

@@ -49,9 +49,11 @@ struct Cache::Implementation {
 
   // Returns the buffer that the memory tier holds for `key`, or null if there is no room.
   SharedBuffer keep_in_memory(uint64_t job_number, const std::string& key, const SharedBuffer& buffer,
-                              SpillPolicy spill_policy) {
-    const SpaceRequest request{job_number, buffer->capacity() + key.size() + kEntryOverheadBytes, EntryPriority::kLow,
-                               spill_policy != SpillPolicy::kNever};
+                              SpillPolicy spill_policy, bool displaces_buffers = false) {
+    const SpaceRequest request{.job_number = job_number,
+                               .size_bytes = buffer->capacity() + key.size() + kEntryOverheadBytes,
+                               .is_spillable = spill_policy != SpillPolicy::kNever,
+                               .displaces_buffers = displaces_buffers};
     return std::static_pointer_cast<const Buffer>(
         memory.insert_entry(request, key, std::const_pointer_cast<Buffer>(buffer)));
   }
@@ -219,6 +221,10 @@ SharedBuffer JobCache::insert_buffer(const CacheKey& key, Buffer buffer, SpillPo
 SharedBuffer JobCache::keep_buffer(const CacheKey& key, const SharedBuffer& content) {
   const SharedBuffer kept = cache_.keep_in_memory(job_number_, qualify_key(key), content, SpillPolicy::kNever);
   return kept ? kept : content;
+}
+
+SharedBuffer JobCache::displace_buffers(const CacheKey& key, const SharedBuffer& content) {
+  return cache_.keep_in_memory(job_number_, qualify_key(key), content, SpillPolicy::kNever, /*displaces_buffers=*/true);
 }
 
 SharedBuffer JobCache::find_buffer(const CacheKey& key) {

@@ -39,9 +39,11 @@ struct CacheStatistics {
 // To make room, the cache evicts, in this order:
 //   1. entries of finished jobs, least recently used first. Those that were used during a job that still runs may keep
 //      a quarter of the capacity, so a series of small jobs finds its entries while a large job fills the cache;
-//   2. entries of the running job that holds most, for a job that holds less;
+//   2. buffers of the running job that holds most, for a job that holds less;
 //   3. for an object or a reservation, the rest of 1, and then the buffers of running jobs, newest first. The
-//      requesting job's own buffers then move to disk if their SpillPolicy allows that.
+//      requesting job's own buffers then move to disk if their SpillPolicy allows that;
+//   4. objects of the running job that holds most, for a job that holds less. Up to half the capacity, those yield only
+//      to an object or a reservation.
 // Otherwise the new entry is not kept, so a job that cycles over 3x the capacity keeps a stable third. A referenced
 // entry is never evicted. Thread-safe. Must outlive everything that is obtained from it.
 class Cache {
@@ -133,6 +135,8 @@ class JobCache {
 
   // Keeps `content` in memory if there is room, and never spills it. Returns the existing buffer if `key` has one.
   SharedBuffer keep_buffer(const CacheKey& key, const SharedBuffer& content);
+  // The same, but evicts any unreferenced buffers for it, and returns null if that makes no room.
+  SharedBuffer displace_buffers(const CacheKey& key, const SharedBuffer& content);
 
   // Returns the buffer from memory, or reads it from disk and verifies its checksum, or returns null.
   [[nodiscard]] SharedBuffer find_buffer(const CacheKey& key);

@@ -189,18 +189,24 @@ std::optional<std::vector<const EntryTable::Entry*>> EntryTable::select_victims(
 
   const std::vector<const Owner*> owners = sort_running_owners();
   const uint64_t requester_bytes = owners_by_job_number_.at(request.job_number)->size_bytes + request.size_bytes;
+  std::vector<uint64_t> remaining_bytes;  // By owner.
+  remaining_bytes.reserve(owners.size());
   for (const Owner* owner : owners) {
     const uint64_t excess_bytes = owner->size_bytes - std::min(owner->size_bytes, requester_bytes);
-    if (is_limited) {
-      selection.select_entries(owner->low_priority_entries, excess_bytes);
-    } else {
-      selection.select_entries(*owner, excess_bytes);
-    }
+    remaining_bytes.push_back(owner->size_bytes - selection.select_entries(owner->low_priority_entries, excess_bytes));
   }
 
-  if (request.priority == EntryPriority::kHigh) {
+  if (request.priority == EntryPriority::kHigh || request.displaces_buffers) {
     select_from_finished_jobs(selection, 0);
-    for (const Owner* owner : owners) selection.select_entries(owner->low_priority_entries, owner->size_bytes);
+    for (size_t index = 0; index < owners.size(); ++index)
+      remaining_bytes[index] -= selection.select_entries(owners[index]->low_priority_entries, UINT64_MAX);
+  }
+  // Jobs that evict each other's row state take several times as long as they would in turn (journal/shared-scans.md).
+  const uint64_t kept_bytes =
+      std::max(requester_bytes, request.priority == EntryPriority::kHigh ? 0 : capacity_bytes / 2);
+  for (size_t index = 0; index < owners.size() && !is_limited; ++index) {
+    selection.select_entries(owners[index]->high_priority_entries,
+                             remaining_bytes[index] - std::min(remaining_bytes[index], kept_bytes));
   }
   if (request.is_mandatory) {
     for (const Owner* owner : owners) selection.select_entries(*owner, owner->size_bytes);

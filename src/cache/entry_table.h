@@ -24,6 +24,7 @@ struct SpaceRequest {
   bool is_spillable = false;        // Whether take_evicted_entries may return the entry.
   bool is_mandatory = false;        // Whether any unreferenced entry is evicted, even if that cannot make enough room.
   bool evicts_running_jobs = true;  // Whether a job that holds more than the requester gives up entries.
+  bool displaces_buffers = false;   // Whether any entry of low priority may be evicted, also for one of low priority.
 };
 
 struct EvictedEntry {

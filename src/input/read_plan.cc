@@ -28,6 +28,7 @@ PlannedReads ReadPlan::start_task(uint64_t task_index) {
   while (next_task_index_ <= task_index) plan_next_task();
   auto entry = planned_tasks_.extract(task_index);
   PlannedReads reads = entry ? std::move(entry.mapped()) : dataset_.plan_reads(list_reads_(task_index));
+  skip_tasks({task_index, task_index + 1});
   const uint64_t end_index = std::min(task_count_, task_index + kMaxPlannedTaskCount);
   while (next_task_index_ < end_index && pipeline.needs_more_reads(reads.positions.end)) plan_next_task();
   pipeline.prefetch_from(reads.positions.begin);
@@ -39,6 +40,13 @@ PlannedReads ReadPlan::start_task(uint64_t task_index) {
 void ReadPlan::skip_tasks(Range task_indices) {
   const std::lock_guard lock(skip_mutex_);
   skipped_tasks_.insert(task_indices);
+}
+
+void ReadPlan::discard_planned_reads() {
+  if (!is_active_.exchange(false)) return;
+  const std::lock_guard lock(planning_mutex_);
+  if (!planned_tasks_.empty()) next_task_index_ = planned_tasks_.begin()->first;
+  planned_tasks_.clear();
 }
 
 RangeSet ReadPlan::copy_skipped_tasks() {

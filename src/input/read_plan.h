@@ -23,6 +23,9 @@ class ReadPlan {
   // Declares that these tasks will not run here. Does not block.
   void skip_tasks(Range task_indices);
 
+  // Frees what was fetched for tasks that have not started. Nothing is planned again until a task needs a fetch.
+  void discard_planned_reads();
+
  private:
   [[nodiscard]] RangeSet copy_skipped_tasks();
 

@@ -215,6 +215,7 @@ void Participant::begin_epoch(Slot slot, const PeerLinks* previous_links) {
   MemberResources resources{state_.plan->list_shards(slot, options.shard_rows),
                             state_.plan->get_member(slot).is_slow() ? RangeSet() : poll_responder_.get_readable_rows(),
                             options.shard_rows, options.thread_count};
+  resources.is_scan_busy = options.is_scan_busy;
   state_.actions.emplace_back(BeginEpoch{state_.plan, slot, resources.shards});
   links_ =
       std::make_unique<PeerLinks>(state_.plan, slot, state_.get_timeouts(), state_.now, previous_links, state_.actions);

@@ -190,12 +190,13 @@ BlockColumn BinSource::describe_column(const ManifestColumn& column) const {
 
 // Bins that exceed the memory are kept for later jobs only once a second job shows that the rows are searched again.
 bool BinSource::should_keep_block(const Piece& piece, const BlockColumn& column, Reuse reuse) const {
+  if (blocks_.is_shared() && is_caching_cheaper(context_)) return true;
   return is_caching_cheaper_ && (reuse == Reuse::kExpected || fits_in_memory_ || blocks_.record_search(piece)) &&
          blocks_.can_keep_block(piece, column);
 }
 
 bool BinSource::should_bypass_disk(const ShardPieces& shard, const BlockColumn& column) const {
-  if (!shard.was_read || !may_bypass_disk_) return false;
+  if (!shard.was_read || !may_bypass_disk_ || blocks_.is_shared()) return false;
   const std::string& name = column.column->name;
   return bypass_.should_bypass(
       shard.shard, name, [&] { return blocks_.needs_disk(shard.pieces.back(), column); },
@@ -305,8 +306,17 @@ PieceBlock BinSource::adopt_block(const Piece& piece, const BlockColumn& column,
 void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const BinOutput& output) const {
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   const BlockColumn stored = describe_column(column);
+  const auto coarsen_output = [&]() -> BinOutput {
+    return {output.selection, coarsen_bins(*stored.column, column, output.consume),
+            coarsen_bins(*stored.column, column, output.observe)};
+  };
+  // Binning by coarse edges is faster, but yields no block for the other jobs.
+  if (stored.column != &column && blocks_.is_shared())
+    return read_column(shard, *stored.column, reuse, coarsen_output());
   const bool is_bypassed = should_bypass_disk(*pieces, stored);
-  const auto is_kept = [&](const Piece& piece) { return !is_bypassed && should_keep_block(piece, stored, reuse); };
+  const auto is_kept = [&](const Piece& piece) {
+    return !is_bypassed && stored.column == &column && should_keep_block(piece, stored, reuse);
+  };
   Clock::duration block_time{};
 
   std::optional<BinOutput> coarse_output;
@@ -314,10 +324,7 @@ void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse 
   const auto pass_block = [&](const Piece& piece, const PieceBlock& found) {
     if (collector.try_add_block(found)) return;
     collector.stop_collecting();
-    if (stored.column != &column && !coarse_output) {
-      coarse_output = {output.selection, coarsen_bins(*stored.column, column, output.consume),
-                       coarsen_bins(*stored.column, column, output.observe)};
-    }
+    if (stored.column != &column && !coarse_output) coarse_output = coarsen_output();
     (coarse_output ? *coarse_output : output).pass_block(found, piece.first_position, piece.rows.size());
   };
   // A consumer of packed rows gains more than packing costs, unless it needs few of them.
@@ -335,9 +342,11 @@ void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse 
   while (read.indices.end < pieces->pieces.size()) {
     read.indices = {read.indices.end, read.indices.end + 1};
     const Piece& piece = pieces->pieces[read.indices.begin];
-    const std::optional<PieceBlock> found =
+    std::optional<PieceBlock> found =
         is_bypassed ? std::nullopt
                     : call_and_time(block_time, [&] { return blocks_.find_block(shard, piece, stored); });
+    const std::shared_ptr<void> claim = found ? nullptr : blocks_.claim_construction(piece, stored);
+    if (claim) found = blocks_.find_block(shard, piece, stored);
     if (found) {
       pass_block(piece, *found);
       continue;
@@ -413,6 +422,8 @@ bool BinSource::load_block(RowRange shard, RowRange rows, const ManifestColumn& 
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   const auto piece = std::ranges::find(pieces->pieces, rows, &Piece::rows);
   if (piece == pieces->pieces.end() || !blocks_.can_keep_block(*piece, stored)) return false;
+  const std::shared_ptr<void> claim = blocks_.claim_construction(*piece, stored);
+  if (claim && blocks_.contains_block(*piece, stored)) return true;
   const size_t index = piece - pieces->pieces.begin();
   read_input(*pieces, *stored.column, {{index, index + 1}, [](const Piece&) { return true; }, create_inserter(stored)},
              {});

@@ -31,7 +31,17 @@ bool has_accepted_rules(const Block& block, uint64_t rules_checksum) {
 }  // namespace
 
 BlockTable::BlockTable(const JobContext& context, const PieceOrders& orders, bool is_small)
-    : context_(context), orders_(orders), is_small_(is_small), rules_checksum_(compute_rules_checksum(context)) {}
+    : context_(context), orders_(orders), is_small_(is_small), rules_checksum_(compute_rules_checksum(context)) {
+  if (is_small) return;
+  context.blocks->join_scan(
+      compute_checksum(context.dataset->get_inventory_digest() + context.job->manifest.value_or("")) | 1U);
+}
+
+bool BlockTable::is_shared() const { return context_.blocks->is_scan_shared(); }
+
+std::shared_ptr<void> BlockTable::claim_construction(const Piece& piece, const BlockColumn& column) const {
+  return context_.blocks->claim_construction(get_key(piece, piece.rows, column, /*is_complete=*/true));
+}
 
 BlockColumn BlockTable::describe_column(const ManifestColumn& column) const {
   if (column.sha256.empty()) throw_internal("cannot name the blocks of column {:?}: it has no digest", column.name);

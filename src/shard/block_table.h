@@ -48,6 +48,11 @@ class BlockTable {
   [[nodiscard]] bool needs_disk(const Piece& piece, const BlockColumn& column) const;
   void prefetch_block(const Piece& piece, const BlockColumn& column) const;
 
+  // Returns whether other running jobs will probably read the blocks that this one builds.
+  [[nodiscard]] bool is_shared() const;
+  // See JobBlocks::claim_construction.
+  [[nodiscard]] std::shared_ptr<void> claim_construction(const Piece& piece, const BlockColumn& column) const;
+
   // Returns the description of a block that this job has read.
   [[nodiscard]] BlockDescription describe_block(const RowOrder* order, RangeSet unverified_rows) const;
   [[nodiscard]] bool can_keep_block(const Piece& piece, const BlockColumn& column) const;

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "common/even_runs.h"
+#include "common/hash.h"
 #include "input/dataset.h"
 #include "model/job.h"
 
@@ -166,13 +167,32 @@ void interleave_runs(std::vector<HistogramTile>& tiles, uint32_t width) {
 void interleave_holders(std::vector<HistogramTile>& tiles, uint32_t width, bool is_spread) {
   std::map<std::optional<uint32_t>, std::pair<size_t, size_t>> next_keys;  // The round, and the index in the group.
   std::multimap<std::pair<size_t, size_t>, HistogramTile> ordered_tiles;
+  std::map<std::optional<uint32_t>, uint32_t> first_group_indices;
   for (const HistogramTile& tile : tiles) {
     auto& key = next_keys.try_emplace(tile.layout.column_group, next_keys.size() / width, 0).first->second;
+    // The spread order does not depend on the nodes, so that jobs can share a scan.
+    constexpr uint32_t kRoundStride = 1021;
+    const uint32_t group_index = tile.layout.group_index;
+    const uint32_t offset =
+        group_index - first_group_indices.try_emplace(tile.layout.column_group, group_index).first->second;
     ordered_tiles.emplace(
-        is_spread ? std::pair<size_t, size_t>(spread_index(key.first + key.second * tiles.size()), 0) : key, tile);
+        is_spread ? std::pair<size_t, size_t>(spread_index(key.first + offset * kRoundStride), 0) : key, tile);
     ++key.second;
   }
   std::ranges::copy(ordered_tiles | std::views::values, tiles.begin());
+}
+
+void set_scan_positions(std::vector<HistogramTile>& tiles, ColumnSpan columns, bool is_spread) {
+  std::vector<std::optional<uint32_t>> ranks(columns.size());
+  for (uint32_t next_rank = 0; HistogramTile& tile : tiles) {
+    for (uint64_t index = tile.columns.begin; index < tile.columns.end; ++index) {
+      if (!ranks[index]) ranks[index] = next_rank++;
+    }
+    tile.layout.scan_position = {
+        static_cast<uint32_t>(columns.size()), is_spread,
+        static_cast<float>(ranks[tile.columns.begin].value_or(0)) / static_cast<float>(columns.size()),
+        compute_checksum(columns[tile.columns.begin]->name)};
+  }
 }
 
 }  // namespace
@@ -223,10 +243,10 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan col
   // With few columns, all members would otherwise wait for one that merges and scores several tiles.
   if (!input.has_fixed_owners && tiles.size() <= input.cluster.worker_count) {
     for (uint32_t index = 0; index < tiles.size(); ++index) tiles[index].layout.group_index = index;
-    return tiles;
-  }
-  if (!input.keeps_column_order && input.cluster.row_group_width == 1)
+  } else if (!input.keeps_column_order && input.cluster.row_group_width == 1) {
     interleave_groups(tiles, limits.group_column_count, is_spread);
+  }
+  set_scan_positions(tiles, columns, is_spread);
   return tiles;
 }
 

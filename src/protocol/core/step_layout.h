@@ -10,6 +10,14 @@
 
 namespace exactsplit {
 
+// Where a tile is in a pass over the blocks of many columns. Jobs with the same features have about the same values.
+struct ScanPosition {
+  uint32_t column_count = 0;      // Of the step. 0 if the tile is part of no such pass.
+  bool is_spread = false;         // The columns are not in storage order.
+  float fraction = 0;             // Of the columns that earlier tiles have read.
+  uint64_t columns_checksum = 0;  // Identifies the tile's first column.
+};
+
 struct TileLayout {
   // Tiles with the same group_index and column_group have the same owner, in every step of a job. Without a
   // column_group, consecutive groups have different owners.
@@ -22,6 +30,7 @@ struct TileLayout {
   // Otherwise each member counts its own rows.
   std::optional<uint32_t> column_group;
   bool is_second_copy = false;  // The column group's second holder counts the tile instead, if there is one.
+  ScanPosition scan_position;
 
   // Equal for tiles with the same owner. The owner's retained state is tracked by this key.
   [[nodiscard]] uint64_t get_group_key() const {
@@ -50,6 +59,7 @@ struct TileTask {
   bool owner_has_state = false;
   // The tile that this thread will probably count next over the same shards, if any.
   std::optional<uint32_t> next_tile_index;
+  ScanPosition scan_position;  // From the tile's layout.
 };
 
 // Small results by key, such as the winning split by node id. The union over all tiles is the step's decision.

@@ -21,6 +21,7 @@ struct ParticipantOptions {
   uint64_t shard_rows = UINT64_MAX;
   Timeouts timeouts;
   std::function<wire::MemberStatistics()> collect_statistics = [] { return wire::MemberStatistics(); };
+  std::function<bool()> is_scan_busy = [] { return false; };  // As in MemberResources.
   std::function<wire::Speed()> get_speed = [] { return wire::Speed(); };
   uint64_t cache_bytes = 0;
   // Returns why this worker can never hold the job, as far as the summary shows that.

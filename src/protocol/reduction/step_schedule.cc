@@ -26,6 +26,7 @@ StepSchedule::StepSchedule(StepToken step_token, const StepLayout& layout, const
     if (finished_tiles.contains(tile_index)) continue;
     const TileLayout& tile = layout.tiles[tile_index];
     tiles.push_back({{tile_index, retained_groups.contains(tile.get_group_key())}, tile});
+    tiles.back().task.scan_position = tile.scan_position;
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -19,6 +20,8 @@ struct MemberResources {
   // By TileLayout::get_group_key: whether this member counts such tiles over its row group, whoever their holder is. A
   // thief has built their blocks, so it keeps them for the rest of the epoch.
   std::map<uint64_t, bool> moved_tiles;
+  // Returns whether tasks of other jobs on the same rows wait for this worker's threads.
+  std::function<bool()> is_scan_busy = [] { return false; };
 };
 
 // An unfinished tile. Its position among a step's unfinished tiles is the same on all members of an epoch.

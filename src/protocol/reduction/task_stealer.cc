@@ -70,6 +70,8 @@ size_t TaskStealer::choose_batch_size() const {
 void TaskStealer::start_request() {
   if (request_ || (backlogs_.empty() && unfinished_partners_.empty())) return;
   if (!tasks_.has_free_capacity() || tasks_.count_stealing_credits() == 0) return;
+  // The threads have work, and the victim loads its blocks anyway for the other jobs.
+  if (schedule_.resources.is_scan_busy()) return;
   const bool has_own_task = !has_reached_end() && !tasks_.is_window_full();
   const bool is_idle = !has_own_task && !tasks_.has_running_task();
   // A holder with more column groups is at an earlier position, but need not finish later. Its backlog is an estimate,

@@ -38,6 +38,7 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
            .shard_rows = resources.memory_budget.get_shard_rows(),
            .timeouts = {std::chrono::duration<double>(resources.options.failure_timeout).count()},
            .collect_statistics = [this] { return collect_statistics(); },
+           .is_scan_busy = [this] { return loader_->get_task_queue().is_scan_busy(); },
            .get_speed = [&resources] { return resources.speed_recorder.get_speed(); },
            .cache_bytes = resources.memory_budget.get_cache_bytes(),
            .find_memory_refusal = std::bind_front(find_memory_refusal, std::cref(resources.memory_budget)),

@@ -120,11 +120,13 @@ void StepExecutor::submit_task(Activity activity, StepToken token, const TileTas
     work();
     record_task_times();
   };
+  const ScanTask scan{activity == Activity::kCount ? task.scan_position : ScanPosition(),
+                      rank == TaskRank::kIdleThread};
   // Lower tiles run first, so a tile is merged and scored while its counts are still in the CPU's cache.
   loader_->get_task_queue().submit_task(
       (uint64_t{static_cast<uint8_t>(rank)} << 32) + task.tile_index + 1,
       guard_task<std::shared_lock<std::shared_mutex>>(step_mutex_, token, shard, std::move(timed_work)),
-      {activity, task.tile_index});
+      {activity, task.tile_index}, scan);
 }
 
 void StepExecutor::record_task_times() {
@@ -208,6 +210,7 @@ PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionL
   }
   if (!program_ || applied_decision_count_ < decisions.size()) advance_program(decisions);
   if (!step_) return {};
+  loader_->get_task_queue().set_scan_id(loader_->get_blocks().get_scan_id());
   StepLayout layout = step_->get_layout();
   reserve_large_tiles(layout);
   PreparedStep step{std::move(layout), std::bind_front(&Step::merge_entry, step_.get())};
@@ -401,9 +404,15 @@ std::optional<Bytes> StepExecutor::add_shard(size_t shard_index, const TileAccum
   const ComputeTile& action = accumulator.action;
   const RowRange shard = action.shards[shard_index];
   const ReadingScope scope(loader_->get_job_id(), shard, loader_->get_definition().get_record_checksum());
-  const std::shared_ptr<ReadPlan> read_plan = accumulator.read_plan.lock();
+  std::shared_ptr<ReadPlan> read_plan = accumulator.read_plan.lock();
   if (is_cold_ && read_plan && !is_filling_cache_ && !step_->list_reads(action.task.tile_index, shard).empty()) {
     is_filling_cache_ = true;
+  }
+  // Only the leader of a shared scan reads ahead. The others would fetch bytes whose blocks it is about to build.
+  if (read_plan && TaskQueue::is_following()) {
+    const uint64_t task_index = accumulator.planned_task_indices.at(shard_index);
+    read_plan->skip_tasks({task_index, task_index + 1});
+    std::exchange(read_plan, nullptr)->discard_planned_reads();
   }
   const PlannedReads reads = read_plan
                                  ? read_plan->start_task(accumulator.planned_task_indices.at(shard_index))

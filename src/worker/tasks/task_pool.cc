@@ -76,7 +76,14 @@ class ParallelLoop {
 
 }  // namespace
 
-TaskPool::TaskPool(size_t thread_count) : thread_count_(thread_count) {
+bool TaskPool::QueueState::shares_scan(const QueueState& other) const {
+  return this != &other && scan_participant->scan_id != 0 &&
+         scan_participant->scan_id == other.scan_participant->scan_id && is_urgent == other.is_urgent &&
+         job_class.priority == other.job_class.priority;
+}
+
+TaskPool::TaskPool(size_t thread_count, std::chrono::milliseconds max_scan_wait)
+    : thread_count_(thread_count), scan_order_(max_scan_wait) {
   try {
     for (size_t index = 0; index < thread_count; ++index) {
       threads_.push_back(std::async(std::launch::async, [this]() noexcept { run_tasks(nullptr); }));
@@ -218,6 +225,21 @@ std::shared_ptr<TaskPool::QueueState> TaskPool::select_queue(ThreadKind kind) {
   return selected;
 }
 
+std::shared_ptr<TaskPool::QueueState> TaskPool::select_queue_in_scan(const std::shared_ptr<QueueState>& selected) {
+  if (ready_queues_.size() == 1 || selected->is_cancelled) return selected;
+  const auto get_candidate = [](const QueueState& queue) {
+    return ScanCandidate{queue.scan_participant.get(), queue.tasks.begin()->second.scan};
+  };
+  std::vector<const std::shared_ptr<QueueState>*> queues = {&selected};
+  std::vector<ScanCandidate> candidates = {get_candidate(*selected)};
+  for (const std::shared_ptr<QueueState>& queue : ready_queues_) {
+    if (!selected->shares_scan(*queue) || !can_serve(current_kind, *queue)) continue;
+    queues.push_back(&queue);
+    candidates.push_back(get_candidate(*queue));
+  }
+  return *queues[scan_order_.select_candidate(candidates, std::chrono::steady_clock::now())];
+}
+
 void TaskPool::assign_class(QueueState& queue, JobClass job_class) {
   std::erase_if(shares_, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<Share>& entry = shares_[{job_class.is_urgent, job_class.priority, job_class.submitter}];
@@ -271,9 +293,12 @@ void TaskPool::run_replacement_tasks() {
   notify_all_threads();
 }
 
-void TaskPool::run_next_task(const std::shared_ptr<QueueState>& queue, ThreadStates::State& thread,
+void TaskPool::run_next_task(const std::shared_ptr<QueueState>& payer, ThreadStates::State& thread,
                              std::unique_lock<std::mutex>& lock) {
+  const std::shared_ptr<QueueState> queue = select_queue_in_scan(payer);
   auto task = queue->tasks.extract(queue->tasks.begin());
+  const ScanCandidate scan_task{queue->scan_participant.get(), task.mapped().scan};
+  is_following = scan_order_.start_task(scan_task);
   if (queue->tasks.empty()) std::erase(ready_queues_, queue);
   Group& group = get_group(*queue);
   const void* initial_memory = urgent_thread_memory_.get();
@@ -281,13 +306,13 @@ void TaskPool::run_next_task(const std::shared_ptr<QueueState>& queue, ThreadSta
   thread.set_running(true);
   if (!thread.is_replacement) change_running_count(group, 1);
   current_group = &group;
-  const std::shared_ptr<Share> share = queue->share;
+  const std::shared_ptr<Share> share = payer->share;
   const JobPriority priority = queue->job_class.priority;
   group.priority_level = get_priority_level(priority);
-  if (!queue->is_cancelled) group.virtual_seconds = std::max(group.virtual_seconds, share->virtual_seconds);
-  share->max_queue_seconds = std::max(share->max_queue_seconds, queue->virtual_seconds);
+  if (!payer->is_cancelled) group.virtual_seconds = std::max(group.virtual_seconds, share->virtual_seconds);
+  share->max_queue_seconds = std::max(share->max_queue_seconds, payer->virtual_seconds);
   const auto charge_time = [&](double seconds) {
-    queue->virtual_seconds += seconds;
+    payer->virtual_seconds += seconds;
     share->virtual_seconds += seconds * get_virtual_rate(priority);
   };
   // Charged in advance, so that one job does not take every thread before its first task ends.
@@ -308,6 +333,7 @@ void TaskPool::run_next_task(const std::shared_ptr<QueueState>& queue, ThreadSta
   lock.lock();
 
   --queue->running_count;
+  scan_order_.finish_task(scan_task);
   thread.set_running(false);
   if (!thread.is_replacement) change_running_count(group, -1);
   if (ready_queues_.empty() || &group == &urgent_) core_available_.notify_one();
@@ -341,7 +367,7 @@ TaskQueue::TaskQueue(TaskPool& pool, std::shared_ptr<ActivityRecorder> recorder)
   set_class({});
 }
 
-void TaskQueue::submit_task(uint64_t priority, std::function<void()> task, TaskLabel label) {
+void TaskQueue::submit_task(uint64_t priority, std::function<void()> task, TaskLabel label, const ScanTask& scan) {
   state_->recorder->record_submission();
   std::unique_lock lock(pool_.mutex_);
   if (state_->tasks.empty()) {
@@ -353,13 +379,18 @@ void TaskQueue::submit_task(uint64_t priority, std::function<void()> task, TaskL
         state_->virtual_seconds,
         share.max_queue_seconds - kMaxLeadSeconds * static_cast<double>(pool_.thread_count_) - kMaxShareCreditSeconds);
   }
-  state_->tasks.emplace(priority, TaskPool::Task{std::move(task), label});
+  state_->tasks.emplace(priority, TaskPool::Task{std::move(task), label, scan});
   const bool may_use_urgent_thread = pool_.may_use_urgent_thread(*state_);
   const bool has_replacements = pool_.replacement_count_ != 0;
   lock.unlock();
   if (may_use_urgent_thread) pool_.urgent_.task_available.notify_one();
   pool_.regular_.task_available.notify_one();
   if (has_replacements) pool_.replacement_task_available_.notify_one();
+}
+
+bool TaskQueue::is_scan_busy() const {
+  const std::lock_guard lock(pool_.mutex_);
+  return std::ranges::any_of(pool_.ready_queues_, [this](const auto& queue) { return state_->shares_scan(*queue); });
 }
 
 void TaskQueue::set_class(JobClass job_class) {

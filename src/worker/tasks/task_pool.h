@@ -15,6 +15,7 @@
 #include "common/preemption.h"
 #include "common/task_runner.h"
 #include "worker/tasks/activity_recorder.h"
+#include "worker/tasks/scan_order.h"
 #include "worker/tasks/thread_states.h"
 
 namespace exactsplit {
@@ -32,7 +33,7 @@ struct JobClass {
 
 // The worker's compute threads. The queues of one submitter and priority form a share. A free thread serves the share
 // that has used the least time, where each priority level divides the time by 16. Within a share, the smallest and
-// oldest job goes first, with a bounded lead.
+// oldest job goes first, with a bounded lead. It may leave the thread to a job on the same rows (ScanOrder).
 //
 // Urgent queues precede the others, but get at most half of the time, or 15/16 beside a lower priority. If they have
 // threads of their own, the other threads' tasks are suspended in yield_to_small_jobs, instead of being waited for.
@@ -43,7 +44,7 @@ struct JobClass {
 // Thread-safe. Must outlive its queues.
 class TaskPool final : private Preemptor {
  public:
-  explicit TaskPool(size_t thread_count);
+  explicit TaskPool(size_t thread_count, std::chrono::milliseconds max_scan_wait = std::chrono::seconds(9));
   ~TaskPool();
 
   // Ends the threads for urgent jobs after their running tasks. Unless `scratch_memory` is null, starts `thread_count`
@@ -70,6 +71,7 @@ class TaskPool final : private Preemptor {
   struct Task {
     std::function<void()> function;
     TaskLabel label;
+    ScanTask scan;
   };
 
   struct Share {
@@ -86,10 +88,14 @@ class TaskPool final : private Preemptor {
     std::atomic<bool> is_cancelled = false;
     JobClass job_class;
     std::shared_ptr<Share> share;
+    std::shared_ptr<ScanParticipant> scan_participant = std::make_shared<ScanParticipant>();
     std::chrono::steady_clock::time_point creation_time = std::chrono::steady_clock::now();
     size_t running_count = 0;
     double virtual_seconds = 0;  // Within its share.
     double last_task_seconds = 0;
+
+    // Returns whether a ScanOrder orders the tasks of both.
+    [[nodiscard]] bool shares_scan(const QueueState& other) const;
   };
 
   // The urgent queues, or the others.
@@ -103,13 +109,16 @@ class TaskPool final : private Preemptor {
   // `scratch_memory` is null unless the thread is for urgent jobs.
   void run_tasks(const std::shared_ptr<void>& scratch_memory);
   void run_replacement_tasks();
-  void run_next_task(const std::shared_ptr<QueueState>& queue, ThreadStates::State& thread,
+  // The task's time counts for `payer`, whose thread it is.
+  void run_next_task(const std::shared_ptr<QueueState>& payer, ThreadStates::State& thread,
                      std::unique_lock<std::mutex>& lock);
   void wait_for_core() override;
 
   // The remaining methods require mutex_.
   // Returns null if the thread has nothing to do.
   std::shared_ptr<QueueState> select_queue(ThreadKind kind);
+  // Returns `selected`, or the queue of its priority and scan to which it leaves the thread.
+  std::shared_ptr<QueueState> select_queue_in_scan(const std::shared_ptr<QueueState>& selected);
   [[nodiscard]] bool can_serve(ThreadKind kind, const QueueState& queue) const;
   // Returns whether `queue` is far enough ahead of a ready one of its share to lose its precedence.
   [[nodiscard]] bool has_exhausted_lead(const QueueState& queue) const;
@@ -128,11 +137,14 @@ class TaskPool final : private Preemptor {
   static inline thread_local ThreadKind current_kind = ThreadKind::kRegular;
   static inline thread_local const Group* current_group = nullptr;  // That of the running task when it started.
 
+  static inline thread_local bool is_following = false;
+
   const size_t thread_count_;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<QueueState>> ready_queues_;  // The queues that have a task.
   std::map<ShareKey, std::weak_ptr<Share>> shares_;
   std::array<std::chrono::steady_clock::time_point, kPriorityNames.size()> task_end_times_;  // By priority level.
+  ScanOrder scan_order_;
   Group regular_;
   Group urgent_;
   double urgent_credit_seconds_ = 0;  // The bounded difference of the groups' task times.
@@ -157,7 +169,13 @@ class TaskQueue : public TaskRunner {
   [[nodiscard]] ActivityRecorder& get_recorder() const { return *state_->recorder; }
 
   // Tasks start in the order of `priority`, lowest first, then of submission. `task` must not throw.
-  void submit_task(uint64_t priority, std::function<void()> task, TaskLabel label = {});
+  void submit_task(uint64_t priority, std::function<void()> task, TaskLabel label = {}, const ScanTask& scan = {});
+  // Returns whether another job had just started the calling task's columns, and so loads their blocks.
+  [[nodiscard]] static bool is_following() { return TaskPool::is_following; }
+
+  void set_scan_id(uint64_t scan_id) { state_->scan_participant->scan_id = scan_id; }
+  // Returns whether a task waits whose job has the same scan id and priority.
+  [[nodiscard]] bool is_scan_busy() const;
 
   void set_class(JobClass job_class);
   [[nodiscard]] bool is_urgent() const { return state_->is_urgent; }
