@@ -14,12 +14,11 @@ namespace exactsplit {
 // Bounds a task's memory, also when every row has a distinct text, and lets idle threads share a shard.
 inline constexpr uint64_t kReadChunkRowCount = uint64_t{1} << 18;
 
-// Cuts `shard` into chunks, prefetches their `column_names`, and calls `read_chunk` for each in parallel. Returns its
-// results, if any, in row order.
+// Prefetches `column_names` of `chunks`, and calls `read_chunk` for each in parallel. Returns its results, if any, in
+// the order of `chunks`.
 template <typename ReadChunk>
-auto read_in_chunks(const JobContext& context, std::span<const std::string> column_names, RowRange shard,
-                    const ReadChunk& read_chunk) {
-  const std::vector<RowRange> chunks = split_into_chunks({&shard, 1}, kReadChunkRowCount);
+auto read_in_chunks(const JobContext& context, std::span<const std::string> column_names,
+                    const std::vector<RowRange>& chunks, const ReadChunk& read_chunk) {
   const PlannedReads reads = context.dataset->prefetch_chunks(column_names, chunks);
   using Result = std::invoke_result_t<ReadChunk, RowRange>;
   if constexpr (std::is_void_v<Result>) {
@@ -29,6 +28,13 @@ auto read_in_chunks(const JobContext& context, std::span<const std::string> colu
     context.task_runner->run_parallel(chunks.size(), [&](size_t index) { results[index] = read_chunk(chunks[index]); });
     return results;
   }
+}
+
+// The same for all rows of `shard`.
+template <typename ReadChunk>
+auto read_in_chunks(const JobContext& context, std::span<const std::string> column_names, RowRange shard,
+                    const ReadChunk& read_chunk) {
+  return read_in_chunks(context, column_names, split_into_chunks({&shard, 1}, kReadChunkRowCount), read_chunk);
 }
 
 }  // namespace exactsplit

@@ -1,6 +1,7 @@
 """The check of an evaluation for confounding that no single column shows."""
 
 import os
+import re
 import subprocess
 
 import numpy as np
@@ -161,3 +162,21 @@ def test_refuses_predictable_control_if_rare_label_depends_on_same_features(clus
     policy_path, _ = save_policy(cluster, write_rows(tmp_path, features, treatments, labels))
     message = run_command("evaluate", policy_path, tmp_path / "data", *cluster.arguments, exit_code=exit_code).stderr
     assert ("which rows are in the control" in message) == (exit_code == 2)
+
+
+@pytest.mark.parametrize("slope", [0, 0.05])
+def test_many_rows_are_read_again_only_until_the_verdict_is_proven(cluster, tmp_path, slope):
+    random, row_count = np.random.default_rng(4), 1_100_000
+    features = random.integers(0, 2, (40, row_count), np.int8)
+    risk = (features.sum(0) - 20) / np.sqrt(10)
+    treatments, labels = random.binomial(1, [compute_sigmoid(slope * risk), compute_sigmoid(risk - 2)])
+    policy_path, _ = save_policy(cluster, write_rows(tmp_path, 0 * features[:, :999], treatments[:999], labels[:999]))
+    outputs = set()
+    for order in (slice(None), np.argsort(risk)):
+        write_rows(tmp_path, features[:, order], treatments[order], labels[order])
+        arguments = ["evaluate", policy_path, tmp_path / "data", "--workers=2", "--threads=2", "--log-level=debug"]
+        process = run_command(*arguments, exit_code=2 if slope else 0)
+        outputs.add(process.stdout + "".join(re.findall(r"columns together.*\(z=[\d.]+\)", process.stderr)[:1]))
+        round_count = len(set(re.findall(r"step_index=(\d+) begins: phase=confounding", process.stderr))) - 1
+        assert round_count == 4 if slope else round_count < 4
+    assert len(outputs) == 1 and ("columns together" in outputs.pop()) == (slope > 0)

@@ -23,25 +23,6 @@ uint64_t* CellKeyHistogram::insert_bin(CellKey key) {
   return &counters_[counters_.size() - counter_count_];
 }
 
-// The inner loop keeps the members in registers, which a store to a counter would otherwise invalidate.
-void CellKeyHistogram::count_keys(std::span<const CellKey> keys, const uint16_t* counter_indices) {
-  for (size_t row = 0; row < keys.size(); ++row) {
-    const int shift = shift_;
-    const size_t counter_count = counter_count_;
-    const uint16_t* const bin_numbers = bin_numbers_.data();
-    const uint64_t* const prefixes = prefixes_.data();
-    uint64_t* const counters = counters_.data();
-    for (; row < keys.size(); ++row) {
-      const uint64_t prefix = keys[row] >> shift;
-      const size_t bin_number = bin_numbers[get_first_slot(prefix)];
-      if (bin_number == 0 || prefixes[bin_number - 1] != prefix) [[unlikely]]
-        break;
-      ++counters[(bin_number - 1) * counter_count + counter_indices[row]];
-    }
-    if (row < keys.size()) ++get_counters(keys[row])[counter_indices[row]];
-  }
-}
-
 // Two adjacent prefixes become equal when all bits up to their highest different one are dropped.
 void CellKeyHistogram::limit_bin_count() {
   if (prefixes_.size() <= max_bin_count_) return;

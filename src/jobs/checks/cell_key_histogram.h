@@ -35,8 +35,25 @@ class CellKeyHistogram {
     return insert_bin(key);
   }
 
-  // Increments the counter with counter_indices[i] in the bin of keys[i].
-  void count_keys(std::span<const CellKey> keys, const uint16_t* counter_indices);
+  // Calls visit(index, get_counters(keys[index])) for each key. The inner loop keeps the members in registers, which a
+  // store to a counter would otherwise invalidate.
+  void visit_counters(std::span<const CellKey> keys, const auto& visit) {
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const int shift = shift_;
+      const size_t counter_count = counter_count_;
+      const uint16_t* const bin_numbers = bin_numbers_.data();
+      const uint64_t* const prefixes = prefixes_.data();
+      uint64_t* const counters = counters_.data();
+      for (; index < keys.size(); ++index) {
+        const uint64_t prefix = keys[index] >> shift;
+        const size_t bin_number = bin_numbers[get_first_slot(prefix)];
+        if (bin_number == 0 || prefixes[bin_number - 1] != prefix) [[unlikely]]
+          break;
+        visit(index, &counters[(bin_number - 1) * counter_count]);
+      }
+      if (index < keys.size()) visit(index, get_counters(keys[index]));
+    }
+  }
 
   // Returns the bins in the order of their keys.
   std::vector<KeyBin> list_bins();

@@ -107,9 +107,12 @@ void ColumnSummarizer::add_numbers(NumericBatch numbers, std::span<const uint16_
   summary_.forms.integer_count += scanned.integer_count;
   summary_.forms.fraction_count += scanned.fraction_count;
   summary_.forms.max_magnitude = std::max(summary_.forms.max_magnitude, scanned.max_magnitude);
-  summary_.histogram.count_keys({scanned.keys.data(), scanned.evaluated_count}, scanned.codes.data());
   std::array<uint32_t, ScannedNumbers::kMissingBucket + 1> bucket_counts{};
-  for (const uint16_t bucket : std::span(scanned.buckets).first(scanned.evaluated_count)) ++bucket_counts[bucket];
+  summary_.histogram.visit_counters({scanned.keys.data(), scanned.evaluated_count},
+                                    [&](size_t row, uint64_t* counters) {
+                                      ++counters[scanned.codes[row]];
+                                      ++bucket_counts[scanned.buckets[row]];
+                                    });
   std::ranges::transform(summary_.bucket_row_counts, bucket_counts, summary_.bucket_row_counts.begin(), std::plus());
   for (const uint16_t row : std::span(scanned.sampled_rows).first(scanned.sampled_count)) {
     const double number = std::visit([row](auto values) -> double { return values[row]; }, numbers);

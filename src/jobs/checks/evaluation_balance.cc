@@ -212,7 +212,6 @@ std::unique_ptr<Step> EvaluationBalance::create_joint_step(ProgressRange progres
 
 void EvaluationBalance::apply_joint_decision(const ResultEntries& decision) {
   const std::optional<JointImbalance> imbalance = scorer_.value().apply_decision(decision);
-  scorer_.reset();
   if (!imbalance) return;
   const std::string finding =
       imbalance->treatment

@@ -53,7 +53,7 @@ class EvaluationBalance {
   [[nodiscard]] std::unique_ptr<Step> create_byte_step(ProgressRange progress) const;
   void apply_byte_decision(const ResultEntries& decision);
 
-  // The same for the columns that the job names, together.
+  // The same for the columns that the job names, together. This step repeats until it is null.
   [[nodiscard]] std::unique_ptr<Step> create_joint_step(ProgressRange progress) const;
   void apply_joint_decision(const ResultEntries& decision);
 

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 #include <array>
+#include <cfloat>
 #include <cmath>
+#include <numbers>
 
 #include "binning/numeric_binner.h"
 #include "common/hash.h"
+#include "input/stripe_map.h"
 #include "jobs/memory/memory_demand.h"
+#include "jobs/policy/decision_counts.h"
 #include "jobs/policy/row_chunks.h"
 #include "model/job.h"
 #include "shard/row_classes.h"
@@ -17,6 +21,15 @@ namespace {
 
 // Each further range adds more noise than signal to a weak effect.
 constexpr uint64_t kEffectRangeCount = 8;
+
+// The share of the stripes that is read by the end of each round. Randomized rows need about z^2 / 20.
+constexpr std::array kRoundEnds = {0.125, 0.25, 0.5, 1.0};
+
+// Returns a number from 0 to before 1, which spreads evenly over any run of stripes.
+double compute_stripe_rank(RowRange stripe) {
+  const double position = static_cast<double>(stripe.begin) / kMaxStripeRows / std::numbers::phi;
+  return position - std::floor(position);
+}
 
 // Returns the index of the last of `first_keys` that is at most `key`, or 0. It has no unpredictable branch.
 size_t find_group(std::span<const CellKey> first_keys, CellKey key) {
@@ -44,11 +57,16 @@ std::vector<KeyBin> merge_into_effect_ranges(std::span<const KeyBin> bins, uint6
 Bytes summarize_column_effects(CountSpan totals, size_t class_count, std::span<const KeyBin> bins) {
   const std::vector<Residuals> residuals = compute_residuals(totals, class_count);
   const uint64_t row_count = count_rows(totals);
+  const std::vector<KeyBin> ranges = merge_into_effect_ranges(bins, row_count);
+  std::vector<std::pair<CountSpan, GroupEffect>> groups;
+  groups.reserve(ranges.size());
+  for (const KeyBin& range : ranges)
+    groups.emplace_back(range.counters, compute_group_effect(range.counters, residuals, row_count));
   ByteWriter writer;
-  for (const KeyBin& range : merge_into_effect_ranges(bins, row_count)) {
-    const GroupEffect group = compute_group_effect(range.counters, residuals, row_count);
-    writer.write_fixed(range.first_key);
-    for (const float value : {group.outcome, group.propensity, group.own_weight}) writer.write_fixed(value);
+  for (const double difference : compute_score_differences(totals, class_count, groups)) writer.write_fixed(difference);
+  for (size_t index = 0; const auto& [counts, effect] : groups) {
+    writer.write_fixed(ranges[index++].first_key);
+    for (const float value : {effect.outcome, effect.propensity, effect.own_weight}) writer.write_fixed(value);
   }
   return writer.take_bytes();
 }
@@ -57,20 +75,47 @@ JointScorer::JointScorer(const JobContext& context, const ColumnScan& scan, std:
     : context_(context),
       scan_(scan),
       columns_(scan.named_count),
-      residuals_(compute_residuals(scan.totals, context.job->settings.get_class_count())) {
+      residuals_(compute_residuals(scan.totals, context.job->settings.get_class_count())),
+      scales_{DBL_MIN, DBL_MIN},
+      differences_(context.job->settings.get_treatment_count()) {
   MemoryDemand demand;
-  std::string digests;
   for (size_t index = 0; index < columns_.size(); ++index) {
-    digests += scan.identify_column(context, index);
-    for (ByteReader reader(results[index].effects); !reader.is_at_end();) {
+    columns_digest_ += scan.identify_column(context, index);
+    ByteReader reader(results[index].effects);
+    for (double& difference : differences_) difference += reader.read_fixed<double>();
+    Residuals maxima;
+    while (!reader.is_at_end()) {
       columns_[index].first_keys.push_back(reader.read_fixed<CellKey>());
-      columns_[index].groups.push_back(
-          EffectVector{reader.read_fixed<float>(), reader.read_fixed<float>(), reader.read_fixed<float>()});
+      const GroupEffect effect{reader.read_fixed<float>(), reader.read_fixed<float>(), reader.read_fixed<float>()};
+      columns_[index].groups.push_back(EffectVector{effect.outcome, effect.propensity, effect.own_weight});
+      maxima = {std::max<double>(maxima.outcome, std::abs(effect.outcome) + effect.own_weight),
+                std::max<double>(maxima.propensity, std::abs(effect.propensity) + effect.own_weight)};
       demand.edge_count += 2;  // A group takes twice the bytes of an edge.
     }
+    scales_ = {scales_.outcome + maxima.outcome, scales_.propensity + maxima.propensity};
   }
+  for (size_t index = 0; index < differences_.size(); ++index)
+    differences_[index] /= index == 0 ? scales_.propensity : scales_.outcome;
   reserve_job_memory(context, demand);
-  decision_key_ = {"joint-scores/" + compute_sha256(digests)};
+  columns_digest_ = compute_sha256(columns_digest_);
+  // Few stripes cannot be divided, and further steps would cost more than reading them.
+  constexpr uint64_t kMinDividedRowCount = 4 * kMaxStripeRows;
+  if (context.dataset->get_row_count() < kMinDividedRowCount) round_index_ = kRoundEnds.size() - 1;
+}
+
+CacheKey JointScorer::get_decision_key() const {
+  return {fmt::format("joint-scores/{}/{}", columns_digest_, round_index_)};
+}
+
+std::vector<RowRange> JointScorer::list_round_chunks(RowRange shard) const {
+  const StripeMap& stripes = context_.dataset->get_stripes();
+  const double min_rank = counters_.empty() ? 0 : kRoundEnds[round_index_ - 1];
+  std::vector<RowRange> chunks = stripes.split_rows(shard);
+  std::erase_if(chunks, [&](RowRange chunk) {
+    const double rank = compute_stripe_rank(stripes.find_stripe(chunk.begin));
+    return rank < min_rank || rank >= kRoundEnds[round_index_];
+  });
+  return chunks;
 }
 
 std::vector<JointScorer::EffectVector> JointScorer::find_effects(size_t column_index, RowRange rows,
@@ -139,34 +184,40 @@ Counters JointScorer::count_shard(RowRange shard) const {
       const uint8_t row_class = (*classes)[offset++];
       if (row_class == kFilteredRowClass) continue;
       const size_t index = first_index + row_class;
-      const auto add_score = [&](float effect, double residual, size_t sums_index) {
-        const double score = (effect - sum.own_weight * residual) / static_cast<double>(columns_.size());
+      const auto add_score = [&](float effect, double residual, double scale, size_t sums_index) {
+        const double score = (effect - sum.own_weight * residual) / scale;
         ScoreSums::add_score(static_cast<float>(score), &counters[sums_index * ScoreSums::kCounterCount]);
       };
-      add_score(sum.outcome, residuals_[index].outcome, index);
-      add_score(sum.propensity, residuals_[index].propensity, scan_.totals.size() + index);
+      add_score(sum.outcome, residuals_[index].outcome, scales_.outcome, index);
+      add_score(sum.propensity, residuals_[index].propensity, scales_.propensity, scan_.totals.size() + index);
     }
   };
-  return sum_chunk_counters(context_, shard, std::span(scan_.check.column_names).first(columns_.size()),
+  return sum_chunk_counters(context_, list_round_chunks(shard),
+                            std::span(scan_.check.column_names).first(columns_.size()),
                             2 * scan_.totals.size() * ScoreSums::kCounterCount, count_chunk);
 }
 
 std::unique_ptr<Step> JointScorer::create_step(ProgressRange progress) const {
-  const auto known = context_.cache->find_object<const ResultEntries>(decision_key_);
+  if (round_index_ == kRoundEnds.size()) return nullptr;
+  const auto get_progress = [&](double share) { return std::lerp(progress.begin, progress.end, share); };
+  progress = {get_progress(counters_.empty() ? 0 : kRoundEnds[round_index_ - 1]),
+              get_progress(kRoundEnds[round_index_])};
+  const auto known = context_.cache->find_object<const ResultEntries>(get_decision_key());
   return skip_known_tiles(
       std::make_unique<CounterStep>("confounding", progress, std::bind_front(&JointScorer::count_shard, this)),
       [known](uint32_t /*tile_index*/) { return known ? std::optional(*known) : std::nullopt; });
 }
 
-std::optional<JointImbalance> JointScorer::apply_decision(const ResultEntries& decision) const {
-  context_.cache->find_or_create_object<const ResultEntries>(decision_key_, [&] {
+std::optional<JointImbalance> JointScorer::apply_decision(const ResultEntries& decision) {
+  context_.cache->find_or_create_object<const ResultEntries>(get_decision_key(), [&] {
     return SizedObject<const ResultEntries>{std::make_shared<ResultEntries>(decision),
                                             CounterStep::get_sum(decision).size()};
   });
-  const Counters counters = CounterStep::read_decision(decision);
-  const CountSpan sums = counters;
-  return find_joint_imbalance(scan_.totals, sums.first(sums.size() / 2), sums.last(sums.size() / 2),
-                              context_.job->settings.get_class_count());
+  accumulate_counts(CounterStep::read_decision(decision), counters_);
+  const JointSums sums{scan_.totals, context_.job->settings.get_class_count(), differences_, counters_};
+  if (++round_index_ == kRoundEnds.size()) return find_joint_imbalance(sums);
+  if (proves_joint_balance(sums)) round_index_ = kRoundEnds.size();
+  return std::nullopt;
 }
 
 }  // namespace exactsplit

@@ -10,20 +10,22 @@
 
 namespace exactsplit {
 
-// Returns the encoded GroupEffects of a column. `totals` are the row counts by stratum and class. Thread-safe.
+// Returns a column's encoded score differences and GroupEffects. `totals` are the row counts by stratum and class.
+// Thread-safe.
 Bytes summarize_column_effects(CountSpan totals, size_t class_count, std::span<const KeyBin> bins);
 
-// Computes each row's scores (joint_check.h). Thread-safe.
+// Computes the rows' scores (joint_check.h) in rounds, each on further stripes, until their sums decide the check.
+// The methods have the contracts of JobProgram.
 class JointScorer {
  public:
   // Scores the named columns of `scan`. `results` are like its columns. `context` and `scan` must outlive the scorer.
   JointScorer(const JobContext& context, const ColumnScan& scan, std::span<const ColumnResults> results);
 
-  // Returns the step that sums the scores. The scorer must outlive it.
+  // Returns the step of the next round, or null if the check is decided. The scorer must outlive it.
   [[nodiscard]] std::unique_ptr<Step> create_step(ProgressRange progress) const;
 
-  // Returns the result of find_joint_imbalance, and keeps the step's decision for later jobs.
-  [[nodiscard]] std::optional<JointImbalance> apply_decision(const ResultEntries& decision) const;
+  // Returns the result of find_joint_imbalance after the last round. Keeps the step's decision for later jobs.
+  [[nodiscard]] std::optional<JointImbalance> apply_decision(const ResultEntries& decision);
 
  private:
   // The members of a GroupEffect, as one SIMD vector.
@@ -34,6 +36,9 @@ class JointScorer {
     std::vector<EffectVector> groups;
   };
 
+  [[nodiscard]] CacheKey get_decision_key() const;
+  // Returns the parts of `shard` that this round reads.
+  [[nodiscard]] std::vector<RowRange> list_round_chunks(RowRange shard) const;
   // Returns counters that may be summed over shards: the ScoreSums of each score, stratum and class.
   [[nodiscard]] Counters count_shard(RowRange shard) const;
   // Returns the sum of the columns' effects for each of `rows`. That of a filtered row is unspecified.
@@ -47,7 +52,13 @@ class JointScorer {
   const ColumnScan& scan_;
   std::vector<ColumnEffects> columns_;
   std::vector<Residuals> residuals_;  // Like scan_.totals.
-  CacheKey decision_key_;
+  // The greatest magnitudes of the two sums of effects. Dividing by them lets the scores use all of their integer
+  // units.
+  Residuals scales_;
+  std::vector<double> differences_;
+  std::string columns_digest_;
+  size_t round_index_ = 0;
+  Counters counters_;  // Of the rounds so far.
 };
 
 }  // namespace exactsplit

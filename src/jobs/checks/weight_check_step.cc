@@ -1,6 +1,7 @@
 #include "jobs/checks/weight_check_step.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "cache/cache.h"
@@ -23,6 +24,28 @@ enum WeightCounter : uint8_t { kRowCount, kWeight, kLowSquare, kHighSquare, kWei
 constexpr int kLowSquareBitCount = 24;
 constexpr size_t kMaxCounterCount = size_t{1} << 18;
 
+// Adds each row whose code is not `skipped_code`. `weights` is null if all are 1.
+void add_weights(std::span<const CellKey> keys, const uint16_t* codes, size_t skipped_code, const uint32_t* weights,
+                 CellKeyHistogram& histogram) {
+  // Selects without a branch, because a holdout's rows are unpredictable.
+  std::array<CellKey, kMaxCellKeyBatchRows> counted_keys;
+  std::array<uint16_t, kMaxCellKeyBatchRows> rows;
+  size_t row_count = 0;
+  for (size_t row = 0; row < keys.size(); ++row) {
+    counted_keys[row_count] = keys[row];
+    rows[row_count] = row;
+    row_count += codes[row] != skipped_code;
+  }
+  histogram.visit_counters({counted_keys.data(), row_count}, [&](size_t index, uint64_t* counters) {
+    const uint64_t weight = weights == nullptr ? 1 : weights[rows[index]];
+    counters += get_class_treatment(codes[rows[index]]) * kWeightCounterCount;
+    ++counters[kRowCount];
+    counters[kWeight] += weight;
+    counters[kLowSquare] += weight * weight % (uint64_t{1} << kLowSquareBitCount);
+    counters[kHighSquare] += weight * weight >> kLowSquareBitCount;
+  });
+}
+
 CacheKey get_passed_key(const JobContext& context, const ColumnScan& scan, size_t column_index) {
   return {"balanced-column/" + scan.identify_column(context, column_index)};
 }
@@ -30,12 +53,13 @@ CacheKey get_passed_key(const JobContext& context, const ColumnScan& scan, size_
 // One tile for each column. Its partial sums are CellKeyHistograms.
 class WeightCheckStep final : public Step {
  public:
-  WeightCheckStep(const JobContext& context, const ColumnCheck& check, ProgressRange progress)
+  WeightCheckStep(const JobContext& context, const ColumnScan& scan, ProgressRange progress)
       : context_(context),
-        check_(check),
+        scan_(scan),
+        check_(scan.check),
         progress_(progress),
         treatment_count_(context.job->settings.get_treatment_count()),
-        column_indices_(context.dataset->sort_by_storage_order(check.column_names)) {}
+        column_indices_(context.dataset->sort_by_storage_order(check_.column_names)) {}
 
   [[nodiscard]] StepLayout get_layout() const override {
     StepLayout layout{.phase = "confounding", .progress_begin = progress_.begin, .progress_end = progress_.end};
@@ -45,24 +69,12 @@ class WeightCheckStep final : public Step {
   }
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
-    const auto classes = get_row_classes(context_, shard);
+    const auto codes = scan_.get_row_codes(context_, shard, /*has_training_rows=*/false);
     const auto weights = get_weights(shard);
-    const std::vector<uint8_t> strata = check_.list_stratum_indices(context_, shard);
     CellKeyHistogram histogram = create_histogram();
-    const auto count_keys = [&](uint64_t row, std::span<const CellKey> keys) {
-      for (const CellKey key : keys) {
-        if ((*classes)[row] != kFilteredRowClass) {
-          const size_t cell =
-              (strata.empty() ? 0 : strata[row] * treatment_count_) + get_class_treatment((*classes)[row]);
-          const uint64_t weight = weights->empty() ? 1 : (*weights)[row];
-          uint64_t* counters = histogram.get_counters(key) + cell * kWeightCounterCount;
-          ++counters[kRowCount];
-          counters[kWeight] += weight;
-          counters[kLowSquare] += weight * weight % (uint64_t{1} << kLowSquareBitCount);
-          counters[kHighSquare] += weight * weight >> kLowSquareBitCount;
-        }
-        ++row;
-      }
+    const auto count_keys = [&](uint64_t offset, std::span<const CellKey> keys) {
+      add_weights(keys, &(*codes)[offset], scan_.totals.size(), weights->empty() ? nullptr : &(*weights)[offset],
+                  histogram);
     };
     read_cell_keys(*context_.dataset, check_.column_names[column_indices_[task.tile_index]], shard,
                    ignore_filtered_rows(context_, shard, shard), count_keys);
@@ -152,6 +164,7 @@ class WeightCheckStep final : public Step {
   }
 
   const JobContext& context_;
+  const ColumnScan& scan_;
   const ColumnCheck& check_;
   ProgressRange progress_;
   size_t treatment_count_;
@@ -194,7 +207,7 @@ void throw_unbalanced_weights(const Settings& settings, std::string_view groupin
 std::unique_ptr<Step> create_weight_check_step(const JobContext& context, const ColumnScan& scan,
                                                ProgressRange progress) {
   if (scan.check.column_names.empty()) return nullptr;
-  auto step = std::make_unique<WeightCheckStep>(context, scan.check, progress);
+  auto step = std::make_unique<WeightCheckStep>(context, scan, progress);
   const auto find_result = [&context, &scan, step = step.get()](uint32_t tile_index) {
     return find_passed_check(*context.cache, get_passed_key(context, scan, step->get_column_index(tile_index)));
   };

@@ -59,8 +59,8 @@ void LabeledProgram::add_balance_stages(SpellingVariants spelling_variants,
             std::bind_front(&EvaluationBalance::apply_scan_decision, balance));
   add_stage([=] { return balance->create_byte_step({kScanProgress, kByteCheckProgress}); },
             std::bind_front(&EvaluationBalance::apply_byte_decision, balance));
-  add_stage([=] { return balance->create_joint_step({kByteCheckProgress, kBalanceProgress}); },
-            std::bind_front(&EvaluationBalance::apply_joint_decision, balance));
+  add_repeated_stage([=] { return balance->create_joint_step({kByteCheckProgress, kBalanceProgress}); },
+                     std::bind_front(&EvaluationBalance::apply_joint_decision, balance));
   add_stage([=] { return balance->create_weight_step({kScanProgress, kBalanceProgress}); },
             std::bind_front(&EvaluationBalance::apply_weight_decision, balance));
 }

@@ -18,9 +18,16 @@ void visit_classified_chunks(const JobContext& context, RowRange shard, std::spa
 
 Counters sum_chunk_counters(const JobContext& context, RowRange shard, std::span<const std::string> column_names,
                             size_t counter_count, const std::function<void(RowRange, Counters&)>& count_chunk) {
+  return sum_chunk_counters(context, split_into_chunks({&shard, 1}, kReadChunkRowCount), column_names, counter_count,
+                            count_chunk);
+}
+
+Counters sum_chunk_counters(const JobContext& context, const std::vector<RowRange>& chunks,
+                            std::span<const std::string> column_names, size_t counter_count,
+                            const std::function<void(RowRange, Counters&)>& count_chunk) {
   std::mutex mutex;
   Counters sums(counter_count);
-  read_in_chunks(context, column_names, shard, [&](RowRange rows) {
+  read_in_chunks(context, column_names, chunks, [&](RowRange rows) {
     Counters counters(counter_count);
     count_chunk(rows, counters);
     const std::lock_guard lock(mutex);

@@ -20,5 +20,9 @@ void visit_classified_chunks(const JobContext& context, RowRange shard, std::spa
 // Returns the sums of `counter_count` counters. `count_chunk` gets zeros, and counts the rows of one chunk.
 Counters sum_chunk_counters(const JobContext& context, RowRange shard, std::span<const std::string> column_names,
                             size_t counter_count, const std::function<void(RowRange, Counters&)>& count_chunk);
+// The same for `chunks` of at most kRoutingChunkRows.
+Counters sum_chunk_counters(const JobContext& context, const std::vector<RowRange>& chunks,
+                            std::span<const std::string> column_names, size_t counter_count,
+                            const std::function<void(RowRange, Counters&)>& count_chunk);
 
 }  // namespace exactsplit

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace exactsplit {
 namespace {
@@ -28,28 +29,77 @@ struct Moments {
   [[nodiscard]] double compute_variance() const { return sum_squared_deviations() / row_count; }
 };
 
+// Compares the control with the treatments from `begin` to before `end`, within strata.
+struct ArmComparison {
+  // `index` is one into the result of compute_score_differences.
+  ArmComparison(size_t index, size_t class_count)
+      : is_propensity(index == 0),
+        begin(is_propensity ? 1 : index),
+        end(is_propensity ? count_class_treatments(class_count) : index + 1) {}
+
+  // Calls visit_stratum(the index of its first class, the control's row count, the others') if both have rows.
+  void visit_strata(CountSpan totals, size_t class_count, const auto& visit_stratum) const {
+    for (size_t first_index = 0; first_index < totals.size(); first_index += class_count) {
+      const CountSpan counts = totals.subspan(first_index, class_count);
+      const auto control_count = static_cast<double>(count_treatment_rows(counts, 0));
+      double treated_count = 0;
+      for (size_t index = begin; index < end; ++index)
+        treated_count += static_cast<double>(count_treatment_rows(counts, index));
+      if (control_count > 0 && treated_count > 0) visit_stratum(first_index, control_count, treated_count);
+    }
+  }
+
+  [[nodiscard]] double get_min_squared_z_score() const {
+    return is_propensity ? kMinSquaredPropensityZScore : kMinSquaredZScore;
+  }
+
+  bool is_propensity;
+  size_t begin;
+  size_t end;
+};
+
+double compute_stratum_weight(double control_count, double treated_count) {
+  return control_count * treated_count / (control_count + treated_count);
+}
+
+// The sums of the score of one comparison.
 class ScoreTable {
  public:
-  ScoreTable(CountSpan totals, CountSpan counters, size_t class_count)
-      : totals_(totals), counters_(counters), class_count_(class_count) {}
+  ScoreTable(const JointSums& sums, size_t comparison_index)
+      : comparison_(comparison_index, sums.class_count),
+        totals_(sums.totals),
+        counters_(sums.counters.subspan(comparison_.is_propensity ? sums.counters.size() / 2 : 0)),
+        class_count_(sums.class_count),
+        difference_(sums.differences[comparison_index] * ScoreSums::kUnitsPerScore) {}
 
-  // Compares the control with the treatments from `begin` to before `end`, within strata.
-  [[nodiscard]] double compute_z_score(size_t begin, size_t end) const {
-    double difference = 0;
+  [[nodiscard]] double compute_z_score() const {
     double variance = 0;
-    for (size_t first_index = 0; first_index < totals_.size(); first_index += class_count_) {
-      const Moments control = get_treatment_moments(first_index, 0);
-      Moments treated;
-      for (size_t index = begin; index < end; ++index) treated = treated + get_treatment_moments(first_index, index);
-      if (control.row_count == 0 || treated.row_count == 0) continue;
-      const double weight = control.row_count * treated.row_count / (control.row_count + treated.row_count);
-      difference += weight * (treated.compute_mean() - control.compute_mean());
-      // The pooled variance is too small if a small treatment has an outlier, and Welch's if it has none.
-      const double welch_variance =
-          control.compute_variance() / control.row_count + treated.compute_variance() / treated.row_count;
-      variance += std::max(weight * (control + treated).compute_variance(), weight * weight * welch_variance);
-    }
-    return variance > 0 ? difference / std::sqrt(variance) : 0;
+    comparison_.visit_strata(
+        totals_, class_count_, [&](size_t first_index, double control_count, double treated_count) {
+          const auto [control, treated] = get_arm_moments(first_index);
+          const double weight = compute_stratum_weight(control_count, treated_count);
+          // The pooled variance is too small if a small treatment has an outlier, and Welch's if it has none.
+          const double welch_variance =
+              control.compute_variance() / control_count + treated.compute_variance() / treated_count;
+          variance += std::max(weight * (control + treated).compute_variance(), weight * weight * welch_variance);
+        });
+    return variance > 0 ? difference_ / std::sqrt(variance) : 0;
+  }
+
+  [[nodiscard]] bool proves_small_z_score() const {
+    double min_variance = 0;
+    comparison_.visit_strata(
+        totals_, class_count_, [&](size_t first_index, double control_count, double treated_count) {
+          const auto [control, treated] = get_arm_moments(first_index);
+          const Moments pooled = control + treated;
+          // The margin exceeds the rounding errors of these deviations, and of those of all rows.
+          const double row_count = control_count + treated_count;
+          const double margin = row_count * ScoreSums::kUnitsPerScore * ScoreSums::kUnitsPerScore * 0x1p-40;
+          if (pooled.row_count == 0 || pooled.sum_squared_deviations() <= margin) return;
+          min_variance += compute_stratum_weight(control_count, treated_count) *
+                          (pooled.sum_squared_deviations() - margin) / row_count;
+        });
+    return difference_ * difference_ <= comparison_.get_min_squared_z_score() * min_variance;
   }
 
   // Returns the correlation of score and label within strata and treatments.
@@ -77,15 +127,25 @@ class ScoreTable {
            get_moments(first_index + get_class_index(treatment, kPositiveLabel));
   }
 
-  [[nodiscard]] Moments get_moments(size_t index) const {
-    const CountSpan counters = counters_.subspan(index * ScoreSums::kCounterCount);
-    return {static_cast<double>(totals_[index]), static_cast<double>(static_cast<int64_t>(counters[0])),
-            std::ldexp(static_cast<double>(counters[1]), ScoreSums::kLowBitCount) + static_cast<double>(counters[2])};
+  // Returns those of the control, and of the compared treatments.
+  [[nodiscard]] std::pair<Moments, Moments> get_arm_moments(size_t first_index) const {
+    Moments treated;
+    for (size_t index = comparison_.begin; index < comparison_.end; ++index)
+      treated = treated + get_treatment_moments(first_index, index);
+    return {get_treatment_moments(first_index, 0), treated};
   }
 
+  [[nodiscard]] Moments get_moments(size_t index) const {
+    const CountSpan counters = counters_.subspan(index * ScoreSums::kCounterCount);
+    return {static_cast<double>(counters[0]), static_cast<double>(static_cast<int64_t>(counters[1])),
+            std::ldexp(static_cast<double>(counters[2]), ScoreSums::kLowBitCount) + static_cast<double>(counters[3])};
+  }
+
+  ArmComparison comparison_;
   CountSpan totals_;
   CountSpan counters_;
   size_t class_count_;
+  double difference_;
 };
 
 }  // namespace
@@ -121,23 +181,58 @@ GroupEffect compute_group_effect(CountSpan counts, std::span<const Residuals> re
           static_cast<float>((1 - fraction) * weight)};
 }
 
-std::optional<JointImbalance> find_joint_imbalance(CountSpan totals, CountSpan outcome_sums, CountSpan propensity_sums,
-                                                   size_t class_count) {
-  const ScoreTable outcomes(totals, outcome_sums, class_count);
-  const double outcome_correlation = outcomes.compute_label_correlation();
-  for (uint32_t treatment = 1; treatment < count_class_treatments(class_count); ++treatment) {
-    const double z_score = outcomes.compute_z_score(treatment, treatment + 1);
+std::vector<double> compute_score_differences(CountSpan totals, size_t class_count,
+                                              std::span<const std::pair<CountSpan, GroupEffect>> groups) {
+  const std::vector<Residuals> residuals = compute_residuals(totals, class_count);
+  std::vector<Residuals> score_sums(totals.size());
+  for (const auto& [counts, effect] : groups) {
+    for (size_t index = 0; index < counts.size(); ++index) {
+      const auto row_count = static_cast<double>(counts[index]);
+      score_sums[index].outcome += row_count * (effect.outcome - effect.own_weight * residuals[index].outcome);
+      score_sums[index].propensity += row_count * (effect.propensity - effect.own_weight * residuals[index].propensity);
+    }
+  }
+  std::vector<double> differences(count_class_treatments(class_count));
+  for (size_t index = 0; index < differences.size(); ++index) {
+    const ArmComparison comparison(index, class_count);
+    comparison.visit_strata(totals, class_count, [&](size_t first_index, double control_count, double treated_count) {
+      const auto sum_scores = [&](size_t begin, size_t end) {
+        double sum = 0;
+        for (size_t offset = count_classes(begin); offset < count_classes(end); ++offset) {
+          const Residuals& sums = score_sums[first_index + offset];
+          sum += comparison.is_propensity ? sums.propensity : sums.outcome;
+        }
+        return sum;
+      };
+      differences[index] +=
+          compute_stratum_weight(control_count, treated_count) *
+          (sum_scores(comparison.begin, comparison.end) / treated_count - sum_scores(0, 1) / control_count);
+    });
+  }
+  return differences;
+}
+
+std::optional<JointImbalance> find_joint_imbalance(const JointSums& sums) {
+  if (sums.differences.size() < 2) return std::nullopt;
+  const double outcome_correlation = ScoreTable(sums, 1).compute_label_correlation();
+  for (uint32_t treatment = 1; treatment < sums.differences.size(); ++treatment) {
+    const double z_score = ScoreTable(sums, treatment).compute_z_score();
     if (z_score * z_score > kMinSquaredZScore && std::abs(z_score) * outcome_correlation > kMinOutcomeBias) {
       return JointImbalance{treatment, z_score};
     }
   }
-  const ScoreTable propensities(totals, propensity_sums, class_count);
-  const double z_score = propensities.compute_z_score(1, count_class_treatments(class_count));
+  const ScoreTable propensities(sums, 0);
+  const double z_score = propensities.compute_z_score();
   const double correlation = std::abs(propensities.compute_label_correlation());
   if (z_score * z_score > kMinSquaredPropensityZScore && z_score * correlation > kMinPropensityBias) {
     return JointImbalance{std::nullopt, z_score};
   }
   return std::nullopt;
+}
+
+bool proves_joint_balance(const JointSums& sums) {
+  return std::ranges::all_of(std::views::iota(size_t{0}, sums.differences.size()),
+                             [&](size_t index) { return ScoreTable(sums, index).proves_small_z_score(); });
 }
 
 }  // namespace exactsplit

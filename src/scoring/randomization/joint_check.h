@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "scoring/class_counts.h"
@@ -32,19 +33,35 @@ GroupEffect compute_group_effect(CountSpan counts, std::span<const Residuals> re
 
 // Integer sums of scores, so that they do not depend on the order of the rows.
 struct ScoreSums {
-  static constexpr size_t kCounterCount = 3;
+  static constexpr size_t kCounterCount = 4;
 
   // Adds `score`, from -2 to 2, to kCounterCount `counters`. They may be summed modulo 2^64, for up to 2^36 rows.
   static void add_score(float score, uint64_t* counters) {
     const auto units = static_cast<int64_t>(score * kUnitsPerScore);
     const auto square = static_cast<uint64_t>(units * units);
-    counters[0] += static_cast<uint64_t>(units);
-    counters[1] += square >> kLowBitCount;
-    counters[2] += square % (uint64_t{1} << kLowBitCount);
+    ++counters[0];
+    counters[1] += static_cast<uint64_t>(units);
+    counters[2] += square >> kLowBitCount;
+    counters[3] += square % (uint64_t{1} << kLowBitCount);
   }
 
   static constexpr float kUnitsPerScore = 0x1p26F;
   static constexpr int kLowBitCount = 27;
+};
+
+// Returns the weighted differences between treated and control rows in the sum of the effects of some groups, such as
+// those of one column. The first is the propensity's, of all treatments together. The outcome's follow for each
+// treatment but the control. They add over columns, so they need no row's score.
+// `totals` are the row counts by stratum and class. Each of `groups` has its counts in that layout, and its effect.
+std::vector<double> compute_score_differences(CountSpan totals, size_t class_count,
+                                              std::span<const std::pair<CountSpan, GroupEffect>> groups);
+
+// The input of the check.
+struct JointSums {
+  CountSpan totals;
+  size_t class_count = 0;
+  std::span<const double> differences;  // Of all columns, at the scale of the summed scores.
+  CountSpan counters;                   // The ScoreSums by score, stratum and class.
 };
 
 struct JointImbalance {
@@ -52,9 +69,11 @@ struct JointImbalance {
   double z_score = 0;                 // Of the treatment's mean score minus the control's, within strata.
 };
 
-// Returns the first comparison that fails the check. `totals` are the row counts by stratum and class. The other two
-// have ScoreSums::kCounterCount counters for each of them.
-std::optional<JointImbalance> find_joint_imbalance(CountSpan totals, CountSpan outcome_sums, CountSpan propensity_sums,
-                                                   size_t class_count);
+// Returns the first comparison that fails the check. The counters have all rows.
+std::optional<JointImbalance> find_joint_imbalance(const JointSums& sums);
+
+// Returns true only if find_joint_imbalance will find nothing. The counters may have any subset of the rows, whose
+// squared deviations are a lower bound on those of all rows.
+bool proves_joint_balance(const JointSums& sums);
 
 }  // namespace exactsplit
