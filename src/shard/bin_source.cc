@@ -71,13 +71,12 @@ BinConsumer coarsen_bins(const ManifestColumn& fine, const ManifestColumn& coars
   if (!consume) return {};
   std::vector<uint16_t> coarse_bins;
   coarse_bins.reserve(fine.get_bin_count());
-  uint16_t bin = 0;
-  for (const double edge : fine.edges) {
-    coarse_bins.push_back(bin);
-    if (bin < coarse.edges.size() && coarse.edges[bin] == edge) ++bin;
+  for (size_t bin = 0; bin < coarse.edges.size(); ++bin) {
+    const auto edges = std::ranges::equal_range(fine.edges, coarse.edges[bin]);
+    if (edges.empty()) throw_internal("cannot coarsen column {:?}: it lacks an edge", fine.name);
+    coarse_bins.resize(edges.end() - fine.edges.begin(), bin);
   }
-  if (bin != coarse.edges.size()) throw_internal("cannot coarsen column {:?}: it lacks an edge", fine.name);
-  coarse_bins.push_back(bin);
+  coarse_bins.resize(fine.edges.size() + 1, coarse.edges.size());
   coarse_bins.push_back(coarse.get_missing_bin());
   return [coarse_bins = std::move(coarse_bins), &consume](std::span<const uint16_t> bins) {
     alignas(64) std::array<uint16_t, kMaxBatchRows> batch;
@@ -183,9 +182,14 @@ std::vector<uint8_t> BinSource::list_strata(RowRange shard) const {
   return order_shard_rows(shard, list_row_strata(context_, shard, stratum_texts_));
 }
 
-BlockColumn BinSource::describe_column(const ManifestColumn& column) const {
-  const auto entry = fine_columns_.find(&column);
-  return blocks_.describe_column(entry != fine_columns_.end() ? *entry->second : column);
+const BlockColumn& BinSource::describe_column(const ManifestColumn& column) const {
+  std::unique_lock lock(descriptions_mutex_);
+  if (const auto entry = descriptions_.find(&column); entry != descriptions_.end()) return entry->second;
+  lock.unlock();
+  const auto fine = fine_columns_.find(&column);
+  BlockColumn description = blocks_.describe_column(fine != fine_columns_.end() ? *fine->second : column);
+  lock.lock();
+  return descriptions_.emplace(&column, std::move(description)).first->second;
 }
 
 // Bins that exceed the memory are kept for later jobs only once a second job shows that the rows are searched again.
@@ -305,7 +309,7 @@ PieceBlock BinSource::adopt_block(const Piece& piece, const BlockColumn& column,
 
 void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const BinOutput& output) const {
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
-  const BlockColumn stored = describe_column(column);
+  const BlockColumn& stored = describe_column(column);
   const auto coarsen_output = [&]() -> BinOutput {
     return {output.selection, coarsen_bins(*stored.column, column, output.consume),
             coarsen_bins(*stored.column, column, output.observe)};
@@ -385,14 +389,16 @@ void BinSource::read_selected_bins(RowRange shard, const ManifestColumn& column,
     read_column(shard, column, reuse, {&selection, consumer.consume_bins, observe, consumer.consume_packed_rows});
 }
 
+bool BinSource::contains_blocks(const ShardPieces& shard, const BlockColumn& column) const {
+  return std::ranges::all_of(shard.pieces, [&](const Piece& piece) { return blocks_.contains_block(piece, column); });
+}
+
 bool BinSource::has_blocks(RowRange shard, const ManifestColumn& column) const {
-  const BlockColumn stored = describe_column(column);
-  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
-  return std::ranges::all_of(pieces->pieces, [&](const Piece& piece) { return blocks_.contains_block(piece, stored); });
+  return contains_blocks(*get_pieces(shard), describe_column(column));
 }
 
 void BinSource::prepare_blocks(RowRange shard, const ManifestColumn& column) const {
-  const BlockColumn stored = describe_column(column);
+  const BlockColumn& stored = describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   const auto is_missing = [&](const Piece& piece) {
     std::ignore = orders_.contains_order(piece, piece.rows);  // A preparation also counts and uploads that.
@@ -418,7 +424,7 @@ uint64_t BinSource::prorate_block_size(RowRange shard, const BlockKey& key, uint
 }
 
 bool BinSource::load_block(RowRange shard, RowRange rows, const ManifestColumn& column) const {
-  const BlockColumn stored = describe_column(column);
+  const BlockColumn& stored = describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   const auto piece = std::ranges::find(pieces->pieces, rows, &Piece::rows);
   if (piece == pieces->pieces.end() || !blocks_.can_keep_block(*piece, stored)) return false;
@@ -449,7 +455,7 @@ ColumnReads BinSource::list_reads(RowRange shard, ColumnSpan columns) const {
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   ColumnReads reads;
   for (const ManifestColumn* column : columns) {
-    const BlockColumn stored = describe_column(*column);
+    const BlockColumn& stored = describe_column(*column);
     for (const Range run :
          list_missing_runs(*pieces, [&](const Piece& piece) { return !blocks_.may_find_block(piece, stored); }))
       reads.push_back({column->name, join_rows(*pieces, run)});
@@ -458,7 +464,7 @@ ColumnReads BinSource::list_reads(RowRange shard, ColumnSpan columns) const {
 }
 
 void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) const {
-  const BlockColumn stored = describe_column(column);
+  const BlockColumn& stored = describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   if (should_bypass_disk(*pieces, stored)) return;
   for (const Piece& piece : pieces->pieces) blocks_.prefetch_block(piece, stored);
@@ -469,9 +475,10 @@ void BinSource::insert_column(RowRange shard, const ManifestColumn& column, Nume
                               std::span<const uint16_t> bins) const {
   // `values` lacks the filtered rows, which the blocks of a preparation must have.
   if (is_preparation(context_) && !context_.job->settings.filter.empty()) return;
-  if (!is_caching_cheaper_ || has_blocks(shard, column)) return;
-  const BlockColumn stored = describe_column(column);
+  if (!is_caching_cheaper_) return;
+  const BlockColumn stored = blocks_.describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+  if (contains_blocks(*pieces, stored)) return;
   const auto needs_block = [&](const Piece& piece) {
     return !blocks_.contains_block(piece, stored) && should_keep_block(piece, stored, Reuse::kExpected);
   };

@@ -4,8 +4,10 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "cache/cache.h"
@@ -129,7 +131,7 @@ class BinSource {
 
   [[nodiscard]] std::shared_ptr<const ShardPieces> get_pieces(RowRange shard) const;
   // Returns the column whose blocks supply `column`.
-  [[nodiscard]] BlockColumn describe_column(const ManifestColumn& column) const;
+  [[nodiscard]] const BlockColumn& describe_column(const ManifestColumn& column) const;
   [[nodiscard]] const BlockTable& get_block_table() const { return blocks_; }
   [[nodiscard]] const PieceOrders& get_orders() const { return orders_; }
   // Passes a new block of each piece for which `is_missing` holds to `consume_block`.
@@ -139,6 +141,7 @@ class BinSource {
  private:
   // `row_values` has one element for each row of `shard`, in file order.
   [[nodiscard]] std::vector<uint8_t> order_shard_rows(RowRange shard, std::span<const uint8_t> row_values) const;
+  [[nodiscard]] bool contains_blocks(const ShardPieces& shard, const BlockColumn& column) const;
   [[nodiscard]] bool should_keep_block(const Piece& piece, const BlockColumn& column, Reuse reuse) const;
   [[nodiscard]] bool should_bypass_disk(const ShardPieces& shard, const BlockColumn& column) const;
   // Returns the block of `piece` with `content`, and keeps it if `is_kept`.
@@ -171,6 +174,8 @@ class BinSource {
   bool fits_in_memory_;
   PieceOrders orders_;
   BlockTable blocks_;
+  mutable std::mutex descriptions_mutex_;
+  mutable std::unordered_map<const ManifestColumn*, BlockColumn> descriptions_;
   mutable BinnerCache binners_;
   mutable DiskBypass bypass_;
 };

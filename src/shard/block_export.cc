@@ -48,7 +48,7 @@ Bytes export_blocks(const BinSource& source, RowRange shard, ColumnSpan columns)
   const std::shared_ptr<const ShardPieces> pieces = source.get_pieces(shard);
   std::vector<SharedBuffer> blocks;
   for (const ManifestColumn* column : columns) {
-    const BlockColumn stored = source.describe_column(*column);
+    const BlockColumn& stored = source.describe_column(*column);
     std::map<RowRange, SharedBuffer> contents;
     for (size_t index = 0; index < pieces->pieces.size(); ++index) {
       const Piece& piece = pieces->pieces[index];
@@ -70,7 +70,7 @@ std::shared_ptr<void> import_blocks(const BinSource& source, RowRange shard, Col
   const auto pins = std::make_shared<std::vector<SharedBuffer>>();
   ByteReader reader(encoded);
   for (const ManifestColumn* column : columns) {
-    const BlockColumn stored = source.describe_column(*column);
+    const BlockColumn& stored = source.describe_column(*column);
     for (const Piece& piece : pieces->pieces)
       pins->push_back(source.get_block_table().import_block(piece, stored, reader.read_string()));
   }
@@ -79,7 +79,7 @@ std::shared_ptr<void> import_blocks(const BinSource& source, RowRange shard, Col
 }
 
 std::shared_ptr<void> pin_blocks(const BinSource& source, RowRange shard, const ManifestColumn& column) {
-  const BlockColumn stored = source.describe_column(column);
+  const BlockColumn& stored = source.describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = source.get_pieces(shard);
   const auto pins = std::make_shared<std::vector<SharedBuffer>>();
   for (const Piece& piece : pieces->pieces) pins->push_back(source.get_block_table().pin_block(piece, stored));

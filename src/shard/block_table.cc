@@ -171,6 +171,7 @@ bool BlockTable::needs_disk(const Piece& piece, const BlockColumn& column) const
 }
 
 void BlockTable::prefetch_block(const Piece& piece, const BlockColumn& column) const {
+  if (context_.blocks->is_block_in_memory(get_key(piece, piece.rows, column, /*is_complete=*/true))) return;
   for (const bool is_complete : {true, false}) {
     const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete);
     if (!rows) continue;
