@@ -1,13 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <list>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "cache/adaptive_mutex.h"
@@ -127,7 +127,7 @@ class EntryTable {
   std::map<uint64_t, OwnerIterator> owners_by_job_number_;
   EntryIndex entries_by_key_;
   // The same entries. Keys share long prefixes, so a search of the ordered index takes microseconds.
-  std::unordered_map<std::string_view, std::list<Entry>::iterator> hashed_entries_;
+  boost::unordered_flat_map<std::string_view, std::list<Entry>::iterator> hashed_entries_;
 };
 
 }  // namespace exactsplit
