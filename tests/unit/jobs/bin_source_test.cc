@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
+#include <numeric>
 #include <random>
 
+#include "blocks/block_store.h"
 #include "blocks/job_blocks.h"
 #include "input/dataset.h"
 #include "input/inspection/file_inspection.h"
@@ -20,9 +23,20 @@ namespace {
 constexpr uint64_t kRowCount = 2 * kMaxStripeRows + 70'001;
 constexpr RowRange kAllRows{0, kRowCount};
 
+// Has no disk.
+struct Storage {
+  explicit Storage(uint64_t cache_bytes)
+      : cache({.memory_bytes = cache_bytes}), store({.memory_bytes = cache_bytes}, cache) {}
+
+  Cache cache;
+  BlockStore store;
+};
+
 // One worker's state for a job on three stripes.
 struct BlockWorker {
-  explicit BlockWorker(uint64_t cache_bytes = uint64_t{64} << 20) : cache({.memory_bytes = cache_bytes}) {}
+  explicit BlockWorker(uint64_t cache_bytes = uint64_t{64} << 20) : storage(std::make_shared<Storage>(cache_bytes)) {}
+  // A further job on the same worker.
+  explicit BlockWorker(std::shared_ptr<Storage> other_storage) : storage(std::move(other_storage)) {}
 
   // Returns the bins of the rows that `shard` stands for in file order, without any block.
   [[nodiscard]] std::vector<uint16_t> bin_input(const BinSource& source, RowRange shard,
@@ -42,9 +56,9 @@ struct BlockWorker {
   }
 
   TaskRunner task_runner;
-  Cache cache;
-  JobCache job_cache{cache};
-  JobBlocks blocks{job_cache};
+  std::shared_ptr<Storage> storage;
+  JobCache job_cache{storage->cache};
+  JobBlocks blocks{job_cache, &storage->store};
   std::shared_ptr<const Job> job = std::make_shared<Job>(parse_job(create_synthetic_job(kRowCount, 24)));
   Dataset dataset{
       std::make_shared<Inventory>(build_inventory(job->input, {}, task_runner)), *job, {}, job_cache, task_runner};
@@ -110,6 +124,39 @@ TEST(BinSourceTest, ReadsCoarseColumnOfSampleFromFineBlocks) {
   worker.source.prepare_blocks(kAllRows, worker.column);
   EXPECT_TRUE(sample.has_blocks(kAllRows, coarse));
   EXPECT_EQ(read_bins(sample, kAllRows, coarse), expected);
+}
+
+TEST(BinSourceTest, SampleOfSharedScanLeavesFineBlocksForOtherJob) {
+  const BlockWorker first;
+  const BlockWorker second(first.storage);
+  const ManifestColumn coarse{.name = first.column.name, .edges = {300, 500, 700}};
+  const auto check_sample = [&](const BlockWorker& worker, bool has_blocks) {
+    BinSource sample(worker.context, {{10, 5000}, {9000, kMaxStripeRows + 7}, {2 * kMaxStripeRows, kRowCount}});
+    sample.add_coarse_column(coarse, worker.column);
+    EXPECT_EQ(sample.has_blocks(kAllRows, coarse), has_blocks);
+    EXPECT_EQ(read_bins(sample, kAllRows, coarse),
+              sample.order_rows<uint16_t>(kAllRows, worker.bin_input(sample, kAllRows, coarse)));
+  };
+  check_sample(first, /*has_blocks=*/false);
+  check_sample(second, /*has_blocks=*/true);
+  EXPECT_TRUE(second.source.has_blocks({2 * kMaxStripeRows, kRowCount}, second.column));
+  const BlockWorker alone;
+  EXPECT_EQ(read_bins(second.source, kAllRows, second.column), read_bins(alone.source, kAllRows, alone.column));
+}
+
+TEST(BinSourceTest, SharedScanBuildsEachBlockOnceAlthoughBlocksExceedMemory) {
+  const BlockWorker first(/*cache_bytes=*/uint64_t{24} << 20);
+  const BlockWorker second(first.storage);
+  std::deque<ManifestColumn> columns;
+  std::vector<double> edges(1000);
+  for (int index = 0; index < 60; ++index) {
+    std::iota(edges.begin(), edges.end(), index);
+    const ManifestColumn& column = columns.emplace_back(create_numeric_column("risk_score", edges));
+    const std::vector<uint16_t> bins = read_bins(first.source, kAllRows, column);
+    ASSERT_TRUE(second.source.has_blocks(kAllRows, column)) << index;
+    ASSERT_EQ(read_bins(second.source, kAllRows, column), bins) << index;
+  }
+  EXPECT_FALSE(second.source.has_blocks(kAllRows, columns[45]));
 }
 
 TEST(BinSourceTest, FindsImportWithoutRoomOnlyWhileItIsPinned) {
