@@ -55,6 +55,7 @@ def test_jobs_read_unprepared_input_once(tmp_path, cases, speculation):
         shared_bytes = sum(read_input_bytes(node.worker, job) for job in jobs)
         (tmp_path / "job.json").write_text(json.dumps(cases[0].job))
         options = ["--store", cluster.store, "--disk-limit", 0, "--report", tmp_path / "report"]
+        cluster.environment["EXACTSPLIT_PARAMETERS"] = json.dumps(cases[0].parameters)
         cluster.read_output("run", tmp_path / "job.json", *options)
         assert shared_bytes < 1.3 * json.loads((tmp_path / "report").read_text())["input_bytes_read"]
 
