@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from measurement import run_command
+from measurement import accepts_reuse_parameter, run_command
 
 STATUS_INTERVAL = 0.03
 
@@ -47,6 +47,7 @@ class ChurnCluster(ExitStack):
         self.log = self.enter_context(self.log_path.open("w"))
         self.callback(shutil.rmtree, directory / "cache", ignore_errors=True)
         (directory / "cache").mkdir()
+        accepts_reuse_parameter(str(program))  # Its probe must not be timed.
         run_command(program, "cluster", "credentials", "--store", directory / "store")
 
     def start_worker(self, index: int) -> None:

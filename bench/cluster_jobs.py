@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from job_runner import CRITERIA, adapt_job, count_leaves, derive_job, select_criterion
-from measurement import run_process
+from measurement import accepts_reuse_parameter, run_process
 
 
 class JobRun(NamedTuple):
@@ -168,6 +168,7 @@ def main() -> int:
     arguments = parser.parse_args()
 
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    accepts_reuse_parameter(arguments.program)  # Its probe must not be timed.
     arguments.job = prepare_job(arguments)
     arguments.analyst_job = [adapt_job(job, arguments.program) for job in arguments.analyst_job]
     analyst_digests = {job: run_job(arguments, job).digest for job in arguments.analyst_job}

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 
-from measurement import Sample, run_command
+from measurement import Sample, accepts_reuse_parameter, run_command
 
 CRITERIA = ["euclidean", "default"]
 
@@ -113,6 +113,7 @@ class JobRunner:
     @contextmanager
     def start_cluster(self, worker_count: int) -> Iterator[str]:
         """Yield the `--cluster` value of `worker_count` workers that share this process's cores."""
+        accepts_reuse_parameter(str(self.program))  # Its probe must not be timed.
         directory_option = ("--directory", self.directory)
         addresses = run_command(
             self.program, "cluster", "up", "--workers", worker_count, *directory_option, *self.worker_options

@@ -1,11 +1,14 @@
 """Options, alternating runs and result tables that the single-machine benchmarks share."""
 
 import argparse
+import json
 import os
 import statistics
 import subprocess
+import tempfile
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
@@ -41,10 +44,35 @@ def get_core_count() -> int:
     return len(os.sched_getaffinity(0))
 
 
+@cache
+def accepts_reuse_parameter(program: str) -> bool:
+    """Releases up to 0.5.0 reuse no histograms, and refuse the parameter."""
+    with tempfile.TemporaryDirectory() as directory:
+        run_command(program, "generate", "--rows", 10_000, "--features", 1, "--job-only", "--output", directory)
+        environment = os.environ | {
+            "EXACTSPLIT_HOME": directory,
+            "EXACTSPLIT_PARAMETERS": '{"reuse_histograms": false}',
+        }
+        command = [program, "run", f"{directory}/job.json"]
+        return (
+            b"reuse_histograms" not in subprocess.run(command, capture_output=True, env=environment, check=False).stderr
+        )
+
+
+def create_environment(command: list[str]) -> dict[str, str]:
+    """Make a search on a cluster count its rows, unless EXACTSPLIT_PARAMETERS sets `reuse_histograms`."""
+    if command[1:2] != ["run"] or "--cluster" not in command:
+        return dict(os.environ)
+    parameters = {"reuse_histograms": False} | json.loads(os.environ.get("EXACTSPLIT_PARAMETERS", "{}"))
+    if not accepts_reuse_parameter(command[0]):
+        del parameters["reuse_histograms"]
+    return os.environ | {"EXACTSPLIT_PARAMETERS": json.dumps(parameters)}
+
+
 def run_process(*arguments: object) -> subprocess.CompletedProcess[bytes]:
     """Run the command and capture its output. Raise RuntimeError, with its standard error, if it fails."""
     command = [str(argument) for argument in arguments]
-    process = subprocess.run(command, capture_output=True, check=False)
+    process = subprocess.run(command, capture_output=True, env=create_environment(command), check=False)
     if process.returncode != 0:
         raise RuntimeError(f"{' '.join(command)} exited with {process.returncode}: {process.stderr.decode()}")
     return process

@@ -227,6 +227,15 @@ SharedBuffer JobCache::displace_buffers(const CacheKey& key, const SharedBuffer&
   return cache_.keep_in_memory(job_number_, qualify_key(key), content, SpillPolicy::kNever, /*displaces_buffers=*/true);
 }
 
+bool JobCache::insert_result(const CacheKey& key, SizedObject<void> result) {
+  const std::string qualified_key = qualify_key(key);
+  const SpaceRequest request{job_number_, result.size_bytes + qualified_key.size() + kEntryOverheadBytes,
+                             EntryPriority::kResult};
+  if (!cache_.memory.insert_entry(request, qualified_key, std::move(result.object))) return false;
+  cache_.spill_evicted_buffers(job_number_);
+  return true;
+}
+
 SharedBuffer JobCache::find_buffer(const CacheKey& key) {
   const std::string qualified_key = qualify_key(key);
   if (auto found = cache_.memory.find_entry(job_number_, qualified_key)) {

@@ -44,6 +44,8 @@ struct CacheStatistics {
 //      requesting job's own buffers then move to disk if their SpillPolicy allows that;
 //   4. objects of the running job that holds most, for a job that holds less. Up to half the capacity, those yield only
 //      to an object or a reservation.
+// Results (insert_result) are evicted least recently used first: before 1 while they exceed a third of the capacity,
+// and else after 3, for an object or a reservation.
 // Otherwise the new entry is not kept, so a job that cycles over 3x the capacity keeps a stable third. A referenced
 // entry is never evicted. Thread-safe. Must outlive everything that is obtained from it.
 class Cache {
@@ -161,6 +163,10 @@ class JobCache {
       return SizedObject<void>{std::const_pointer_cast<std::remove_const_t<Object>>(std::move(object)), size_bytes};
     }));
   }
+
+  // Keeps `result`, whose memory is mostly a Buffer, and which costs far more to recompute than bins. Returns
+  // false if there is no room. Its destructor must not use the cache. find_object returns it.
+  bool insert_result(const CacheKey& key, SizedObject<void> result);
 
   // Returns the object of `key`, or null. Does not wait for a creation.
   template <typename Object>

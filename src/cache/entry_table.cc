@@ -11,6 +11,12 @@ namespace {
 
 // A lower entry limit would free little memory, and make jobs read their input repeatedly.
 constexpr uint64_t kMinEntryLimitBytes = uint64_t{16} << 20;
+// Results within this fraction of the capacity displace buffers, and are not displaced by them.
+constexpr uint64_t kResultCapacityDivisor = 3;
+
+uint64_t compute_result_excess(uint64_t result_bytes, uint64_t capacity_bytes) {
+  return result_bytes - std::min(result_bytes, capacity_bytes / kResultCapacityDivisor);
+}
 
 // Holds a value, and adds its size to a counter while it exists.
 class Charge {
@@ -83,7 +89,10 @@ std::shared_ptr<void> EntryTable::find_entry(uint64_t job_number, const std::str
   const auto found = hashed_entries_.find(key);
   if (found == hashed_entries_.end()) return nullptr;
   Entry& entry = *found->second;
-  if (entry.owner->is_finished) {
+  if (entry.priority == EntryPriority::kResult) {
+    std::list<Entry>& entries = entry.owner->get_entries(entry.priority);
+    entries.splice(entries.end(), entries, found->second);
+  } else if (entry.owner->is_finished) {
     const OwnerIterator owner = owners_by_job_number_.at(job_number);
     std::list<Entry>& entries = owner->get_entries(entry.priority);
     entries.splice(entries.begin(), entry.owner->get_entries(entry.priority), found->second);
@@ -99,14 +108,17 @@ std::shared_ptr<void> EntryTable::insert_entry(const SpaceRequest& request, cons
   if (const auto found = hashed_entries_.find(key); found != hashed_entries_.end()) return found->second->value;
   if (!make_room(request, /*is_entry=*/true)) return nullptr;
   const auto charge = std::make_shared<Charge>(entry_bytes_, request.size_bytes, value);
-  const OwnerIterator owner = owners_by_job_number_.at(request.job_number);
+  const bool is_result = request.priority == EntryPriority::kResult;
+  const auto owner = is_result ? result_owners_.begin() : owners_by_job_number_.at(request.job_number);
   std::list<Entry>& entries = owner->get_entries(request.priority);
-  entries.push_front({key, std::shared_ptr<void>(charge, value.get()), request.size_bytes, request.priority, owner});
-  if (request.is_spillable) entries.front().spillable_value = std::move(value);
+  const auto entry =
+      entries.insert(is_result ? entries.end() : entries.begin(),
+                     {key, std::shared_ptr<void>(charge, value.get()), request.size_bytes, request.priority, owner});
+  if (request.is_spillable) entry->spillable_value = std::move(value);
   owner->size_bytes += request.size_bytes;
-  entries_by_key_.emplace(entries.front().key, entries.begin());
-  hashed_entries_.emplace(entries.front().key, entries.begin());
-  return entries.front().value;
+  entries_by_key_.emplace(entry->key, entry);
+  hashed_entries_.emplace(entry->key, entry);
+  return entry->value;
 }
 
 std::shared_ptr<void> EntryTable::reserve_space(const SpaceRequest& request) {
@@ -153,9 +165,12 @@ void EntryTable::lower_entry_limit(uint64_t size_bytes) {
   max_entry_bytes_ =
       std::max({entry_bytes - std::min(entry_bytes, size_bytes), capacity_bytes_ / 8, kMinEntryLimitBytes});
   VictimSelection selection(entry_bytes - std::min(entry_bytes, max_entry_bytes_));
+  const Owner& results = result_owners_.front();
+  selection.select_entries(results, compute_result_excess(results.size_bytes, max_entry_bytes_));
   for (const Owner& owner : finished_owners_) selection.select_entries(owner, owner.size_bytes);
   for (const Owner* owner : sort_running_owners())
     selection.select_entries(owner->low_priority_entries, owner->size_bytes);
+  selection.select_entries(results, results.size_bytes);
   for (const Entry* victim : selection.get_victims()) {
     remove_entry(entries_by_key_.find(victim->key));
     ++eviction_count_;
@@ -184,6 +199,13 @@ std::optional<std::vector<const EntryTable::Entry*>> EntryTable::select_victims(
   VictimSelection selection(std::max(get_used_bytes() + request.size_bytes, capacity_bytes) - capacity_bytes);
   if (selection.is_complete()) return selection.get_victims();
 
+  const Owner& results = result_owners_.front();
+  const bool is_result = request.priority == EntryPriority::kResult;
+  const uint64_t excess_result_bytes =
+      compute_result_excess(results.size_bytes + (is_result ? request.size_bytes : 0), capacity_bytes);
+  const bool has_excess_results = selection.select_entries(results, excess_result_bytes) < excess_result_bytes;
+  if (is_result && has_excess_results && !selection.is_complete()) return std::nullopt;
+
   select_from_finished_jobs(selection, capacity_bytes / 4);
   if (!request.evicts_running_jobs && !selection.is_complete()) return std::nullopt;
 
@@ -196,11 +218,12 @@ std::optional<std::vector<const EntryTable::Entry*>> EntryTable::select_victims(
     remaining_bytes.push_back(owner->size_bytes - selection.select_entries(owner->low_priority_entries, excess_bytes));
   }
 
-  if (request.priority == EntryPriority::kHigh || request.displaces_buffers) {
+  if (request.priority != EntryPriority::kLow || request.displaces_buffers) {
     select_from_finished_jobs(selection, 0);
     for (size_t index = 0; index < owners.size(); ++index)
       remaining_bytes[index] -= selection.select_entries(owners[index]->low_priority_entries, UINT64_MAX);
   }
+  if (request.priority != EntryPriority::kLow) selection.select_entries(results, results.size_bytes);
   // Jobs that evict each other's row state take several times as long as they would in turn (journal/shared-scans.md).
   const uint64_t kept_bytes =
       std::max(requester_bytes, request.priority == EntryPriority::kHigh ? 0 : capacity_bytes / 2);

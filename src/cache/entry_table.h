@@ -14,7 +14,8 @@
 
 namespace exactsplit {
 
-enum class EntryPriority { kLow, kHigh };
+// An entry of priority kResult belongs to no job.
+enum class EntryPriority { kLow, kHigh, kResult };
 
 // A job's request for space. Job numbers increase in the order in which the jobs start.
 struct SpaceRequest {
@@ -123,7 +124,8 @@ class EntryTable {
   std::atomic<uint64_t> eviction_count_ = 0;
   mutable AdaptiveMutex mutex_;
   std::list<Owner> running_owners_;
-  std::list<Owner> finished_owners_;  // In the order in which they finished. None is empty.
+  std::list<Owner> finished_owners_;   // In the order in which they finished. None is empty.
+  std::list<Owner> result_owners_{1};  // The one owner of all results. Its list has the least recently used first.
   std::map<uint64_t, OwnerIterator> owners_by_job_number_;
   EntryIndex entries_by_key_;
   // The same entries. Keys share long prefixes, so a search of the ordered index takes microseconds.

@@ -7,6 +7,7 @@
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "common/hash.h"
 #include "model/constraint_settings.h"
 #include "model/json_field.h"
 #include "model/reader_rules.h"
@@ -133,6 +134,23 @@ void check_grouped_operands(std::span<const FilterCondition> filter) {
   }
 }
 
+// A key that is added to job files is part of the digest unless it is listed here.
+std::string compute_counting_digest(const nlohmann::json& document) {
+  // The first five select columns and their edges, which the key of each cached histogram names.
+  const std::set<std::string_view> omitted_keys = {"features", "categorical",        "max_bins", "manifest",
+                                                   "cutoffs",  "constraints",        "payoffs",  "min_treatment_rows",
+                                                   "tree",     "fingerprint_version"};
+  nlohmann::json counted = nlohmann::json::object();
+  for (const auto& [key, value] : document.items()) {
+    if (!omitted_keys.contains(key)) counted[key] = value;
+  }
+  if (const auto treatment = counted.find("treatment"); treatment != counted.end()) {
+    for (const char* key : {"check_balance", "check_columns", "after_columns"}) treatment->erase(key);
+  }
+  const std::vector<uint8_t> encoded = nlohmann::json::to_cbor(counted);
+  return compute_sha256(Bytes(encoded.begin(), encoded.end()));
+}
+
 }  // namespace
 
 nlohmann::json parse_job_document(std::string_view text) {
@@ -160,6 +178,7 @@ Job parse_job(const nlohmann::json& document) {
   if (const auto manifest = root.find_member("manifest")) job.manifest = parse_digest(*manifest);
   if (const auto version = root.find_member("fingerprint_version"))
     job.fingerprint_version = version->get_integer(1, 2);
+  job.counting_digest = compute_counting_digest(document);
   return job;
 }
 

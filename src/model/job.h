@@ -47,6 +47,8 @@ struct Job {
   uint32_t max_bins = 4096;
   std::optional<std::string> manifest;          // Digest of a stored manifest.
   std::optional<uint32_t> fingerprint_version;  // 1 or 2.
+  // Of the document, without the keys that are known to change neither the counted rows nor their classes and sums.
+  std::string counting_digest;
 };
 
 // Parses the text of a job file as JSON. A byte-order mark is skipped. Throws kRefused for invalid JSON, a duplicate

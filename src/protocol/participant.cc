@@ -392,6 +392,12 @@ void Participant::handle_step_prepared(StepToken token, PreparedStep step) {
   sequencer_->handle_step_prepared(token, std::move(step));
 }
 
+void Participant::handle_lookup_result(StepToken token, const TilesLookedUp& result) {
+  if (!links_ || !state_.is_current(token)) return;
+  monitor_->record_task_completion();
+  sequencer_->handle_lookup_result(token, result);
+}
+
 void Participant::handle_task_result(StepToken token, TaskResult result) {
   if (!links_) return;
   monitor_->record_task_completion();

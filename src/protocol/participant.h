@@ -73,6 +73,7 @@ class Participant {
   }
   void handle_tile_checkpoint(StepToken token, wire::TileCheckpoint checkpoint);
   void handle_step_prepared(StepToken token, PreparedStep step);
+  void handle_lookup_result(StepToken token, const TilesLookedUp& result);
   void handle_task_result(StepToken token, TaskResult result);
   void handle_worker_list(std::vector<WorkerIdentity> workers);
 

@@ -30,6 +30,8 @@ class ColumnSums {
   ~ColumnSums();
 
   [[nodiscard]] const BinSource& get_source() const { return source_; }
+  // Returns a digest of everything but the rows and the column that determines a sum.
+  [[nodiscard]] const std::string& get_rules_digest() const { return digest_; }
   // Returns the index of `column` among the job's columns.
   [[nodiscard]] size_t find_column_index(const ManifestColumn& column) const;
 
@@ -58,7 +60,7 @@ class ColumnSums {
   JobCache& cache_;
   std::vector<const ManifestColumn*> columns_;
   std::vector<const ManifestColumn*> anchor_columns_;
-  std::string digest_;  // Of everything but the rows and the column that determines a sum.
+  std::string digest_;
   std::vector<uint64_t> column_keys_;
   mutable SharedRowArray shared_anchors_;
   mutable std::mutex mutex_;

@@ -15,7 +15,7 @@ class ExtendedStep final : public Step, public BlockLoading {
         extension_(std::move(extension)),
         layout_(step_->get_layout()),
         first_extension_index_(layout_.tiles.size()) {
-    // Groups of their own, because a tile that retains nothing would invalidate the owner state of its group.
+    // Groups of their own spread the tiles over further owners.
     const uint32_t first_group_index = std::ranges::max(layout_.tiles, {}, &TileLayout::group_index).group_index + 1;
     for (TileLayout tile : extension_->get_layout().tiles) {
       tile.group_index += first_group_index;
@@ -24,6 +24,15 @@ class ExtendedStep final : public Step, public BlockLoading {
   }
 
   [[nodiscard]] StepLayout get_layout() const override { return layout_; }
+
+  TileLookup look_up_tile(const TileTask& task, bool is_owner) override {
+    return select_step(task).look_up_tile(convert_task(task), is_owner);
+  }
+
+  bool awaits_other_job(std::span<const TileTask> tasks) override {
+    return step_->awaits_other_job(
+        {tasks.begin(), std::ranges::lower_bound(tasks, first_extension_index_, {}, &TileTask::tile_index)});
+  }
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
     return select_step(task).compute_partial(convert_task(task), shard);
@@ -65,8 +74,8 @@ class ExtendedStep final : public Step, public BlockLoading {
   }
 
   [[nodiscard]] TileTask convert_task(const TileTask& task) const {
-    if (task.tile_index >= first_extension_index_) return {task.tile_index - first_extension_index_};
-    return task.next_tile_index < first_extension_index_ ? task : TileTask{task.tile_index, task.owner_has_state};
+    if (task.tile_index >= first_extension_index_) return {task.tile_index - first_extension_index_, task.cached_parts};
+    return task.next_tile_index < first_extension_index_ ? task : TileTask{task.tile_index, task.cached_parts};
   }
 
   std::unique_ptr<Step> step_;

@@ -42,6 +42,14 @@ class Step {
 
   [[nodiscard]] virtual StepLayout get_layout() const = 0;
 
+  // Returns those parts of a tile, beyond task.cached_parts, that this worker has cached. Every member calls it before
+  // a tile with parts starts, in each epoch. The tile's result may then omit the entries of cached parts.
+  virtual TileLookup look_up_tile(const TileTask& /*task*/, bool /*is_owner*/) { return {}; }
+
+  // Returns whether another job is about to cache much of what `tasks` lack. The lookup is repeated while any member
+  // returns true, so that must end.
+  virtual bool awaits_other_job(std::span<const TileTask> /*tasks*/) { return false; }
+
   // Returns the encoded partial sum of the tile over the rows of `shard`.
   virtual Bytes compute_partial(const TileTask& task, RowRange shard) = 0;
 

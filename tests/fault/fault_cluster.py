@@ -111,6 +111,7 @@ class FaultCluster(Deployment):
         assert not violations, "\n".join(map(str, [self.history_path, *violations]))
 
     def add_nodes(self, node_count, *options, launcher=(), program=PROGRAM):
+        self.client.recounts_repeated_cases &= program == PROGRAM
         nodes = [Node(self, options, launcher, program) for _ in range(node_count)]
         for node in nodes:
             node.start_process()

@@ -18,6 +18,8 @@ PARTIAL = 16
 RELAY_TARGETS = 18
 STEAL_REQUEST = 19
 STEAL_REPLY = 20
+LOOKUP_REPORT = 40
+NEXT_ROUND = 41
 RELEASE = 100
 # Pseudo-fields of the frames in src/worker/exchange/exchange_header.cc.
 EXCHANGE_PREFIX = b"\0X"

@@ -37,6 +37,7 @@ class Worker:
     address: str
     authorization: dict
     log_path: Path
+    job_texts: set | None = None  # Of the deployment's searches. None for another release.
 
     def send_request(self, method, path, body=None, headers=None):
         connection = http.client.HTTPConnection(self.address, timeout=120)
@@ -48,7 +49,11 @@ class Worker:
         return response.document
 
     def submit_job(self, job, **members):
-        """Returns the job's path in the API."""
+        """Returns the job's path in the API. A repeated search counts its rows again."""
+        if self.job_texts is not None and members.get("kind", "train") == "train" and "request_id" not in members:
+            if (text := json.dumps(job)) in self.job_texts:
+                members["parameters"] = {"reuse_histograms": False} | (members.get("parameters") or {})
+            self.job_texts.add(text)
         return "/v1/jobs/" + self.request_document("/v1/jobs", {"job": job, **members})["id"]
 
     def wait_for_outcome(self, job_path):
@@ -93,6 +98,7 @@ class Deployment(contextlib.ExitStack):
         self.environment.pop("EXACTSPLIT_INSTANCE_CREDENTIALS", None)
         self.environment.update(variables or {}, EXACTSPLIT_CREDENTIALS=str(self.credentials_path))
         self.worker_count = 0
+        self.job_texts = set()
         self.read_output("cluster", "credentials", "--store", self.store)
 
     def read_output(self, *arguments):
@@ -119,7 +125,13 @@ class Deployment(contextlib.ExitStack):
         address = process.stdout.readline().decode().strip()
         assert address, log_path.read_text()
         token = json.loads(self.credentials_path.read_text().splitlines()[0])["token"]
-        return Worker(process, address, {"Authorization": f"Bearer {token}"}, log_path)
+        return Worker(
+            process,
+            address,
+            {"Authorization": f"Bearer {token}"},
+            log_path,
+            self.job_texts if program == PROGRAM else None,
+        )
 
     @contextlib.contextmanager
     def start_checked_worker(self, limit_mib, *options, launcher=()):

@@ -10,7 +10,7 @@ import pytest
 from delta_logs import TYPE_NAMES, DeltaLog, create_metadata, create_protocol
 from random_jobs import select_value
 from support.jobs import create_job, create_table, write_job
-from support.program import Cluster, read_line, run_command
+from support.program import Cluster, create_recounting_environment, read_line, run_command
 from support.reference import run_reference_process
 
 STRIPE_ROWS = 2**18
@@ -42,7 +42,9 @@ def check_job(cluster, directory, job, worker_count=1, exit_code=0):
     """Compares the result with that of a worker without blocks. Returns it, and the share of the input read."""
     job_path, report_path = write_job(directory, job), directory / "report.json"
     options = ["--workers", worker_count, "--report", report_path]
-    process = run_command("run", job_path, *cluster.arguments, *options, exit_code=exit_code)
+    process = run_command(
+        "run", job_path, *cluster.arguments, *options, exit_code=exit_code, env=create_recounting_environment()
+    )
     options = ["--store", cluster.directory / "store", "--workers", 1, "--threads", 2, "--disk-limit", 0]
     expected = run_command("run", job_path, *options, exit_code=exit_code)
     assert process.stdout == expected.stdout

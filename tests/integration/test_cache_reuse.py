@@ -47,7 +47,8 @@ def cluster(tmp_path_factory):
 
 
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])
-def test_job_reads_only_new_files_and_rows_of_new_worker(tmp_path, suffix):
+def test_job_reads_only_new_files_and_rows_of_new_worker(tmp_path, suffix, monkeypatch):
+    monkeypatch.setenv("EXACTSPLIT_PARAMETERS", '{"reuse_histograms": false}')
     paths = [tmp_path / f"data/{index:02}/a.{suffix}" for index in range(33)]
     for seed, path in enumerate(paths[:30]):
         write_file(path, seed, STRIPE_ROWS)

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from support.jobs import generate_job
-from support.program import Cluster, read_json, run_command
+from support.program import Cluster, create_recounting_environment, read_json, run_command
 
 WORKER_COUNT = 4
 ROW_COUNT = 8 * 100_000
@@ -26,7 +26,7 @@ def search_job(job_path, cluster):
     """Returns the policy, and the share of the input that the search has read."""
     report_path = cluster.directory / "report.json"
     arguments = [*cluster.arguments, "--workers", cluster.worker_count, "--report", report_path]
-    policy = run_command("run", job_path, *arguments).stdout
+    policy = run_command("run", job_path, *arguments, env=create_recounting_environment()).stdout
     size_bytes = sum(path.stat().st_size for path in job_path.parent.glob("**/*.parquet"))
     return policy, json.loads(report_path.read_text())["input_bytes_read"] / size_bytes
 

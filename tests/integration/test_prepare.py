@@ -10,7 +10,7 @@ import pytest
 from deployment import Deployment, replace_input
 from s3_servers import BUCKET, run_s3_cluster
 from support.jobs import generate_job
-from support.program import Cluster, read_json, read_line, run_command
+from support.program import Cluster, create_recounting_environment, read_json, read_line, run_command
 
 FILE_ROW_COUNT = 150_000
 FEATURE_COUNT = 40
@@ -62,7 +62,7 @@ def prepare_job(job_path, *options):
 def search_job(job_path, store, *options):
     """Compares the policy with that of a worker without blocks, and returns the share of the input that it read."""
     report_path = job_path.parent.parent / "report.json"
-    policy = run_command("run", job_path, "--report", report_path, *options).stdout
+    policy = run_command("run", job_path, "--report", report_path, *options, env=create_recounting_environment()).stdout
     assert policy == run_command("run", job_path, "--store", store, "--disk-limit", 0, "--threads", 2).stdout
     size_bytes = sum(path.stat().st_size for path in job_path.parent.glob("**/*.parquet"))
     return json.loads(report_path.read_text())["input_bytes_read"] / size_bytes

@@ -23,6 +23,13 @@ Seconds measure_undisturbed_job() {
   return measure_job(cluster);
 }
 
+TEST(GuessedJobTest, LosesLittleToLookupsThatFindNothing) {
+  SimulationOptions options = create_guessed_job_options();
+  options.job.has_parts = true;
+  SimulatedCluster cluster(options);
+  EXPECT_LT(measure_job(cluster), 1.02 * measure_undisturbed_job());
+}
+
 TEST(GuessedJobTest, HasOneEpochWhileSpeedsVary) {
   SimulatedCluster cluster(create_guessed_job_options(100));
   vary_speeds(cluster);

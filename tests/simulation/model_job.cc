@@ -6,6 +6,8 @@
 namespace exactsplit {
 namespace {
 
+constexpr uint64_t kSecondPartKey = uint64_t{1} << 32;
+
 Bytes encode_sum(uint64_t sum) {
   ByteWriter writer;
   writer.write_fixed(sum);
@@ -39,7 +41,8 @@ PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
                                   ? kShortStepTileCount
                                   : min_tile_count + compute_state(decisions) % (max_tile_count - min_tile_count + 1);
   for (uint32_t index = 0; index < tile_count; ++index)
-    step.layout.tiles.push_back({index % group_count, kPartialBytes});
+    step.layout.tiles.push_back(
+        {.group_index = index % group_count, .partial_bytes = kPartialBytes, .part_count = has_parts ? kPartCount : 0});
   if (is_short) return step;
   const double long_step_count = step_count - short_step_count;
   step.layout.progress_begin = static_cast<double>(decisions.size() - short_step_count) / long_step_count;
@@ -49,11 +52,12 @@ PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
   return step;
 }
 
-// A row's weight is the difference of two consecutive hashes, so the sum of a range telescopes. With owner_has_state
+// A row's weight is the difference of two consecutive hashes, so the sum of a range telescopes. With owner state
 // each row adds 1 more, which the owner subtracts: members that disagree on that flag produce a wrong sum.
 Bytes ModelJob::compute_partial(uint64_t state, const TileTask& task, RowRange rows) {
   const uint64_t key = mix_bits(state + task.tile_index);
-  return encode_sum(mix_bits(key + rows.end) - mix_bits(key + rows.begin) + (task.owner_has_state ? rows.size() : 0));
+  return encode_sum(mix_bits(key + rows.end) - mix_bits(key + rows.begin) +
+                    (task.cached_parts.contains(kOwnerStatePart) ? rows.size() : 0));
 }
 
 Bytes ModelJob::merge_partials(std::span<const Bytes> partials) {
@@ -63,8 +67,20 @@ Bytes ModelJob::merge_partials(std::span<const Bytes> partials) {
 }
 
 ResultEntries ModelJob::finalize_tile(const TileTask& task, std::span<const Bytes> partials) const {
-  const Bytes sum = encode_sum(decode_sum(merge_partials(partials)) - (task.owner_has_state ? row_count : 0));
-  return {{0, sum}, {task.tile_index + 1, sum}};  // All tiles compete for key 0.
+  const Bytes sum =
+      encode_sum(decode_sum(merge_partials(partials)) - (task.cached_parts.contains(kOwnerStatePart) ? row_count : 0));
+  ResultEntries entries;
+  if (!task.cached_parts.contains(kSumPart))
+    entries = {{0, sum}, {task.tile_index + 1, sum}};  // All tiles compete for key 0.
+  if (!task.cached_parts.contains(kSumPart + 1)) entries[kSecondPartKey + task.tile_index] = "";
+  return entries;
+}
+
+ResultEntries ModelJob::compute_part(uint64_t state, uint32_t tile_index, uint32_t part) const {
+  TileTask task{tile_index};
+  task.cached_parts.insert(kPartCount - 1 - part);
+  const Bytes partial = compute_partial(state, task, {0, row_count});
+  return finalize_tile(task, {&partial, 1});
 }
 
 DecisionLog ModelJob::compute_expected_decisions() const {

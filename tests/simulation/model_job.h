@@ -19,6 +19,12 @@ struct ModelJob {
   double shard_setup_cost = 0;
   uint32_t short_step_count = 0;  // These first steps have kShortStepTileCount tiles and no column groups.
   uint32_t column_group_count = kMaxColumnGroupCount;  // Unless group_count is less.
+  bool has_parts = false;   // Each step begins with a lookup, in which owners offer the state of the previous one.
+  double cached_share = 0;  // The probability that a member finds a part of a tile, or waits for another job.
+  // A tile's parts are its sum and a further entry. The owner sets the third index if it has state.
+  static constexpr uint32_t kSumPart = 0;
+  static constexpr uint32_t kPartCount = 2;
+  static constexpr uint32_t kOwnerStatePart = kPartCount;
   static constexpr uint32_t kShortStepTileCount = 8;
   // The estimate of an encoded sum's size. Actual sizes vary around it.
   static constexpr uint64_t kPartialBytes = 12;
@@ -31,7 +37,10 @@ struct ModelJob {
   [[nodiscard]] PreparedStep prepare_step(const DecisionLog& decisions) const;
   [[nodiscard]] static Bytes compute_partial(uint64_t state, const TileTask& task, RowRange rows);
   [[nodiscard]] static Bytes merge_partials(std::span<const Bytes> partials);
+  // Omits the entries of task.cached_parts.
   [[nodiscard]] ResultEntries finalize_tile(const TileTask& task, std::span<const Bytes> partials) const;
+  // Returns the entries of one part.
+  [[nodiscard]] ResultEntries compute_part(uint64_t state, uint32_t tile_index, uint32_t part) const;
 
   // Computes the decisions in one process.
   [[nodiscard]] DecisionLog compute_expected_decisions() const;

@@ -61,15 +61,24 @@ TEST(MutationTest, FinishesExactlyWithAllChecks) {
 }
 
 // Row coverage also rejects most sums of another plan. Here a restarted owner has the same rows as before but no
-// retained counts, so a late sum covers the right rows with the wrong meaning.
+// cached parents, so a late sum covers the right rows with the wrong meaning.
 void restart_owner_behind_slow_link() {
-  SimulatedCluster cluster(
-      {.machine_count = 4,
-       .radix = 2,
-       .window_tile_count = 32,
-       .job = {.row_count = 4'000'000, .step_count = 2, .min_tile_count = 8, .max_tile_count = 8, .group_count = 4},
-       .replica_count = 1});
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.decision_count == 1; }, 60));
+  SimulatedCluster cluster({.machine_count = 4,
+                            .radix = 2,
+                            .window_tile_count = 32,
+                            .job = {.row_count = 4'000'000,
+                                    .step_count = 2,
+                                    .min_tile_count = 8,
+                                    .max_tile_count = 8,
+                                    .group_count = 4,
+                                    .has_parts = true},
+                            .replica_count = 1});
+  const auto is_counting_second_step = [&] {
+    const Participant* participant = cluster.workers[2]->get_participant();
+    return participant != nullptr && participant->get_state().history.get_step_index() == 1 &&
+           participant->get_reducer() != nullptr;
+  };
+  ASSERT_TRUE(cluster.run_until(is_counting_second_step, 60));
   cluster.workers[2]->bulk_message_seconds = 0.5;
   cluster.run_until_outcome(0.5);
   cluster.crash_machine(1, /*is_silent=*/false);

@@ -25,6 +25,18 @@ TEST_P(SmallClusterTest, FinishesExactlyUnderRandomFaults) {
 
 INSTANTIATE_TEST_SUITE_P(SeedBatches, SmallClusterTest, testing::Range<uint64_t>(0, 24));
 
+using CachedPartsTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(CachedPartsTest, FinishesExactlyUnderRandomFaults) {
+  for (uint64_t index = 0; index < kSeedsPerBatch; ++index) {
+    SimulationOptions options = create_random_options(GetParam() * kSeedsPerBatch + index);
+    options.job.cached_share = 0.1 * static_cast<double>(1 + index % 8) / static_cast<double>(options.machine_count);
+    expect_exact_completion(options);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(SeedBatches, CachedPartsTest, testing::Range<uint64_t>(0, 4));
+
 TEST(LostPlanTest, FinishesExactlyUnderRandomFaults) {
   for (uint64_t seed = 0; seed < kSeedsPerBatch; ++seed) {
     expect_exact_completion(create_random_options(seed), /*loses_plans=*/true);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/hash.h"
+
 namespace exactsplit {
 
 SimulatedWorker::SimulatedWorker(SimulatedCluster& cluster, size_t machine, Incarnation incarnation)
@@ -166,7 +168,8 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                            .list_cached_workers = [this] { return cluster_.list_leased_workers(); }});
     cancel_tasks();
     load_end_time_ = HUGE_VAL;
-    retained_tiles_.clear();
+    finalized_groups_.clear();
+    pinned_tiles_.clear();
     partial_memory_.clear_usage();
   }
   event(*participant_);
@@ -269,6 +272,33 @@ double SimulatedWorker::count_shard(RowRange shard) {
   return 1 + cluster_.options.job.shard_setup_cost / 2 * (is_shared ? cluster_.options.shared_setup_share : 1);
 }
 
+void SimulatedWorker::perform_action(const LookUpTiles& action) {
+  const ModelJob& job = cluster_.options.job;
+  const uint32_t step_index = action.token.step_index;
+  const auto draw_hit = [&] {
+    return static_cast<double>(mix_bits(mix_bits(cluster_.options.seed + machine_) + ++lookup_draw_count_) % 1000) <
+           1000 * job.cached_share;
+  };
+  TilesLookedUp result{.awaits_other_job = draw_hit()};
+  for (const TileTask& task : action.tasks) {
+    TileLookup lookup{.tile_index = task.tile_index};
+    for (uint32_t part = 0; part < ModelJob::kPartCount && job.cached_share > 0; ++part) {
+      if (task.cached_parts.contains(part) || !draw_hit()) continue;
+      lookup.parts.insert(part);
+      lookup.entries.merge(job.compute_part(state_, task.tile_index, part));
+    }
+    if (action.owned_tiles.contains(task.tile_index) &&
+        finalized_groups_.contains({step_index - 1, layouts_.at(step_index).tiles[task.tile_index].group_index})) {
+      lookup.parts.insert(ModelJob::kOwnerStatePart);
+      pinned_tiles_.emplace(step_index, task.tile_index);
+    }
+    if (!lookup.parts.empty()) result.tiles.push_back(std::move(lookup));
+  }
+  schedule_reply(0.001, [token = action.token, result](Participant& participant) {
+    participant.handle_lookup_result(token, result);
+  });
+}
+
 void SimulatedWorker::perform_action(const ComputeTile& action) {
   ++(action.is_stolen ? cluster_.stolen_task_count : cluster_.computed_tile_count);
   TileComputed result{action.task.tile_index, action.shards};
@@ -325,17 +355,12 @@ void SimulatedWorker::perform_action(const MergeTile& action) {
 
 void SimulatedWorker::perform_action(const FinalizeTile& action) {
   const uint32_t step_index = action.token.step_index;
-  const uint32_t state_step_index = step_index - 1;
-  const uint32_t group_index = layouts_.at(step_index).tiles[action.task.tile_index].group_index;
-  for (uint32_t index = 0; action.task.owner_has_state && index < layouts_.at(state_step_index).tiles.size(); ++index) {
-    if (layouts_.at(state_step_index).tiles[index].group_index == group_index &&
-        !retained_tiles_.contains({state_step_index, index})) {
-      throw SafetyViolation(fmt::format("the owner of group_index={} lacks tile_index={}", group_index, index));
-    }
-  }
-  const TileResult result{cluster_.options.job.finalize_tile(action.task, action.partials),
-                          cluster_.draw_number() < 0.9};
-  if (result.retained_state) retained_tiles_.emplace(step_index, action.task.tile_index);
+  const uint32_t tile_index = action.task.tile_index;
+  if (action.task.cached_parts.contains(ModelJob::kOwnerStatePart) && !pinned_tiles_.contains({step_index, tile_index}))
+    throw SafetyViolation(fmt::format("the owner lacks the state of tile_index={}", tile_index));
+  const TileResult result{cluster_.options.job.finalize_tile(action.task, action.partials)};
+  if (cluster_.draw_number() < 0.9)
+    finalized_groups_.emplace(step_index, layouts_.at(step_index).tiles[tile_index].group_index);
   ++cluster_.finalized_tile_count;
   cluster_.finished_tiles.emplace(step_index, action.task.tile_index);
   partial_memory_.record_inputs(action.token, action.task.tile_index, action.partials);

@@ -87,6 +87,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
 
   void perform_action(SendMessage& action);
   void perform_action(const PrepareStep& action);
+  void perform_action(const LookUpTiles& action);
   void perform_action(const ComputeTile& action);
   void perform_action(const ListWorkers& action);
   void perform_action(const MergeTile& action);
@@ -122,8 +123,10 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   uint32_t step_index_ = 0;
   std::set<RowRange> prepared_shards_;  // In this step.
   uint64_t state_ = 0;
-  std::map<uint32_t, StepLayout> layouts_;                  // By step index.
-  std::set<std::pair<uint32_t, uint32_t>> retained_tiles_;  // Step index and tile index.
+  std::map<uint32_t, StepLayout> layouts_;                    // By step index.
+  std::set<std::pair<uint32_t, uint32_t>> finalized_groups_;  // Step index and group index.
+  std::set<std::pair<uint32_t, uint32_t>> pinned_tiles_;      // Step index and tile index.
+  uint64_t lookup_draw_count_ = 0;
 };
 
 }  // namespace exactsplit

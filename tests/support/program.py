@@ -6,7 +6,7 @@ import re
 import subprocess
 import time
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -46,6 +46,12 @@ def read_json(*arguments):
     return json.loads(run_command(*arguments, "--json").stdout)
 
 
+def create_recounting_environment():
+    """Returns the environment in which `run` neither keeps nor reuses histograms."""
+    parameters = json.loads(os.environ.get("EXACTSPLIT_PARAMETERS", "{}")) | {"reuse_histograms": False}
+    return os.environ | {"EXACTSPLIT_PARAMETERS": json.dumps(parameters)}
+
+
 def count_phase_steps(log):
     """Returns a Counter of the distinct step indices that have begun in each phase of the debug `log`."""
     return Counter(phase for _, phase in set(re.findall(r"step_index=(\d+) begins: phase=([^,]+),", log)))
@@ -59,6 +65,7 @@ class Cluster:
     worker_count: int
     options: tuple = ("--threads", 2, "--memory-limit", "1GiB")
     addresses: str = ""
+    job_texts: set = field(default_factory=set)
 
     def __enter__(self):
         self.start_workers()
@@ -84,9 +91,12 @@ class Cluster:
         return read_json("cluster", "status", "--directory", self.directory)["workers"]
 
     def run_job(self, job_path, worker_count=None, exit_code=0):
-        return run_command(
-            "run", job_path, *self.arguments, "--workers", worker_count or self.worker_count, exit_code=exit_code
-        )
+        """A repeated job counts its rows again, so that it tests its own worker count."""
+        text = (str(job_path), Path(job_path).read_bytes())
+        environment = create_recounting_environment() if text in self.job_texts else None
+        self.job_texts.add(text)
+        options = [*self.arguments, "--workers", worker_count or self.worker_count]
+        return run_command("run", job_path, *options, exit_code=exit_code, env=environment)
 
     def compute_policy(self, job_path, worker_count=None):
         return self.run_job(job_path, worker_count).stdout

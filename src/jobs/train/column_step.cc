@@ -7,12 +7,28 @@
 namespace exactsplit {
 namespace {
 
-std::vector<NodeSetSize> list_node_sizes(const ColumnStepInput& input) {
-  std::vector<NodeSetSize> sizes;
-  sizes.reserve(input.node_indices.size());
-  for (const uint32_t index : input.node_indices) sizes.push_back({1, (*input.tree)[index].row_count});
-  return sizes;
+std::vector<SiblingSet> list_single_nodes(const ColumnStepInput& input) {
+  std::vector<SiblingSet> sets;
+  sets.reserve(input.node_indices.size());
+  for (const uint32_t index : input.node_indices) sets.push_back({{index}, {{index, {0, 1}}}});
+  return sets;
 }
+
+class ColumnScorer final : public HistogramScorer {
+ public:
+  explicit ColumnScorer(const ColumnStepInput& input) : input_(input) {}
+
+  void add_histogram(uint32_t column_index, uint32_t node_index, const DecodedHistogram& histogram) override {
+    input_.evaluate_histogram(*input_.columns[column_index], node_index,
+                              std::get<HistogramView<uint64_t>>(histogram.cells), histogram.sums, entries_);
+  }
+
+  ResultEntries build_entries() override { return std::move(entries_); }
+
+ private:
+  const ColumnStepInput& input_;
+  ResultEntries entries_;
+};
 
 class ColumnStep final : public HistogramStep {
  public:
@@ -20,33 +36,15 @@ class ColumnStep final : public HistogramStep {
       : HistogramStep({.source = input.source,
                        .tree = input.tree,
                        .columns = input.columns,
-                       .node_sets = list_node_sizes(input),
+                       .sibling_sets = list_single_nodes(input),
                        .phase = std::move(phase),
                        .progress = {progress, progress},
-                       .has_fixed_owners = false}),
+                       .has_fixed_owners = false,
+                       .needs_wide_counts = true}),
         input_(std::move(input)) {}
 
-  TileResult finalize_histograms(const TileTask& task, std::span<const ByteView> partials,
-                                 HistogramWorkspace& workspace) override {
-    HistogramReader reader(partials);
-    TileResult result;
-    for (const ManifestColumn* column : get_columns(task)) {
-      workspace.reset_shape(column->get_bin_count(), /*max_row_count=*/UINT64_MAX);
-      for (const uint32_t node_index : list_counted_nodes(task)) {
-        workspace.decode_sum(reader.read_histograms());
-        const DecodedHistogram decoded = workspace.get_decoded();
-        input_.evaluate_histogram(*column, node_index, std::get<HistogramView<uint64_t>>(decoded.cells), decoded.sums,
-                                  result.entries);
-      }
-    }
-    return result;
-  }
-
  private:
-  [[nodiscard]] std::vector<uint32_t> list_counted_nodes(const TileTask& task) const override {
-    const Range indices = get_tile(task).node_sets;
-    return {input_.node_indices.begin() + indices.begin, input_.node_indices.begin() + indices.end};
-  }
+  std::unique_ptr<HistogramScorer> create_scorer() override { return std::make_unique<ColumnScorer>(input_); }
 
   ColumnStepInput input_;
 };

@@ -19,7 +19,7 @@ struct ColumnStepInput {
   TreePointer tree;
   std::vector<uint32_t> node_indices;  // None is an ancestor of another.
   std::vector<const ManifestColumn*> columns;
-  // Called at the owner, concurrently, with each merged histogram, which it may overwrite. Adds small results under
+  // Called on any member, concurrently, with each merged histogram, which it may overwrite. Adds small results under
   // keys of its own.
   std::function<void(const ManifestColumn& column, uint32_t node_index, HistogramView<uint64_t> histogram,
                      SumHistogramView sums, ResultEntries& entries)>

@@ -63,6 +63,15 @@ float compute_min_gain(std::vector<float> gains, uint32_t level_count) {
   return std::clamp(*median + margin, negligible_gain, best_gain);
 }
 
+NodeGains decode_feature_gains(ByteView entry) {
+  NodeGains gains;
+  for (ByteReader reader(entry); !reader.is_at_end();) {
+    const uint64_t node_index = reader.read_varint();
+    gains[node_index] = std::bit_cast<float>(uint32_t{reader.read_fixed<uint16_t>()} << kDroppedBits);
+  }
+  return gains;
+}
+
 }  // namespace
 
 template <typename Count>
@@ -107,15 +116,19 @@ double compute_significance(const Settings& settings, TotalsView left, TotalsVie
   return round_to_double(statistic) / get_min_interaction_gain(settings);
 }
 
-Bytes encode_feature_gains(const TileGains& gains) {
+Bytes encode_feature_gains(const NodeGains& gains) {
   ByteWriter writer;
-  writer.write_varint(gains.first_feature_index);
-  writer.write_varint(gains.node_gains.begin()->second.size());
-  for (const auto& [node_index, node_gains] : gains.node_gains) {
+  for (const auto& [node_index, gain] : gains) {
     writer.write_varint(node_index);
-    for (const float gain : node_gains) writer.write_fixed<uint16_t>(std::bit_cast<uint32_t>(gain) >> kDroppedBits);
+    writer.write_fixed<uint16_t>(std::bit_cast<uint32_t>(gain) >> kDroppedBits);
   }
   return writer.take_bytes();
+}
+
+void merge_feature_gains(ByteView entry, Bytes& merged) {
+  NodeGains gains = decode_feature_gains(merged);
+  gains.merge(decode_feature_gains(entry));
+  merged = encode_feature_gains(gains);
 }
 
 bool has_majority(const Tree& tree, std::span<const uint32_t> nodes, const std::function<bool(uint32_t)>& predicate) {
@@ -141,19 +154,9 @@ void FeatureRanking::set_gain(uint32_t node_index, uint32_t feature_index, float
 
 void FeatureRanking::add_decision(const ResultEntries& decision) {
   for (const auto& [key, entry] : decision) {
-    if (PassKey::decode_key(key).kind == PassEntryKind::kFeatureGains) add_gains(entry);
-  }
-}
-
-void FeatureRanking::add_gains(ByteView entry) {
-  ByteReader reader(entry);
-  const uint64_t first_index = reader.read_varint();
-  const uint64_t end_index = first_index + reader.read_varint();
-  while (!reader.is_at_end()) {
-    const uint64_t node_index = reader.read_varint();
-    for (uint64_t index = first_index; index < end_index; ++index) {
-      set_gain(node_index, index, std::bit_cast<float>(uint32_t{reader.read_fixed<uint16_t>()} << kDroppedBits));
-    }
+    const auto [kind, feature_index] = PassKey::decode_key(key);
+    if (kind != PassEntryKind::kFeatureGains) continue;
+    for (const auto& [node_index, gain] : decode_feature_gains(entry)) set_gain(node_index, feature_index, gain);
   }
 }
 

@@ -36,13 +36,12 @@ double compute_significance(const Settings& settings, TotalsView left, TotalsVie
 // Returns whether those `nodes` that satisfy `predicate` hold at least half of the rows of all `nodes`.
 bool has_majority(const Tree& tree, std::span<const uint32_t> nodes, const std::function<bool(uint32_t)>& predicate);
 
-// The balanced gains of consecutive features.
-struct TileGains {
-  uint32_t first_feature_index = 0;
-  std::map<uint32_t, std::vector<float>> node_gains;  // By node index.
-};
+// The balanced gains of one feature, by node index.
+using NodeGains = std::map<uint32_t, float>;
 
-Bytes encode_feature_gains(const TileGains& gains);
+Bytes encode_feature_gains(const NodeGains& gains);
+// Adds the nodes of `entry` to `merged`. Both are results of encode_feature_gains.
+void merge_feature_gains(ByteView entry, Bytes& merged);
 
 // Returns whether the node's split is fixed, or has a compute_significance above `min_significance`.
 bool is_split_significant(StratumSpan strata, const Tree& tree, uint32_t node_index, double min_significance);
@@ -62,8 +61,6 @@ class FeatureRanking {
                                                         uint32_t end_depth) const;
 
  private:
-  void add_gains(ByteView entry);
-
   size_t feature_count_;
   std::map<uint32_t, std::vector<float>> node_gains_;  // By node index, then feature index.
 };

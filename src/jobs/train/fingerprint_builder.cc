@@ -5,6 +5,8 @@
 #include <string>
 
 #include "input/dataset.h"
+#include "jobs/reuse/cached_step.h"
+#include "jobs/reuse/result_cache.h"
 #include "jobs/train/fingerprint_entries.h"
 #include "jobs/train/row_fingerprint_step.h"
 #include "model/job.h"
@@ -49,7 +51,7 @@ class ColumnSumStep final : public Step {
 
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
     TileResult result;
-    add_fingerprint_entry(column_sums_, get_columns(task), add_partials(task, partials), result.entries);
+    add_fingerprint_entries(column_sums_, get_columns(task), add_partials(task, partials), result.entries);
     return result;
   }
 
@@ -70,6 +72,21 @@ class ColumnSumStep final : public Step {
   std::vector<const ManifestColumn*> columns_;
   double progress_;
 };
+
+std::unique_ptr<Step> create_column_sum_step(const ColumnSums& column_sums, std::vector<const ManifestColumn*> columns,
+                                             double progress) {
+  const JobContext& context = column_sums.get_source().get_context();
+  const ResultCache results(context);
+  ByteWriter description;
+  description.write_string(column_sums.get_rules_digest());
+  for (const ManifestColumn* column : columns) {
+    const ResultDigest digest = results.compute_column_digest(*column);
+    description.write_raw({digest.data(), digest.size()});
+    description.write_varint(column_sums.find_column_index(*column));  // The key of its entry.
+  }
+  return create_cached_step(std::make_unique<ColumnSumStep>(column_sums, std::move(columns), progress), context,
+                            description.take_bytes());
+}
 
 }  // namespace
 
@@ -109,7 +126,7 @@ std::unique_ptr<Step> FingerprintBuilder::extend_pass(std::unique_ptr<Step> pass
   if (!pass || !column_sums_) return pass;
   state_ = State::kAwaitingDecision;
   return append_tiles(std::move(pass),
-                      std::make_unique<ColumnSumStep>(*column_sums_, list_columns(/*includes_features=*/false), 0));
+                      create_column_sum_step(*column_sums_, list_columns(/*includes_features=*/false), 0));
 }
 
 std::unique_ptr<Step> FingerprintBuilder::create_step(double progress) {
@@ -117,7 +134,7 @@ std::unique_ptr<Step> FingerprintBuilder::create_step(double progress) {
   state_ = State::kAwaitingDecision;
   std::vector<const ManifestColumn*> columns = list_columns(/*includes_features=*/true);
   if (version_ == 1) return create_row_fingerprint_step(source_, std::move(columns), progress);
-  return std::make_unique<ColumnSumStep>(*column_sums_, std::move(columns), progress);
+  return create_column_sum_step(column_sums_.value(), std::move(columns), progress);
 }
 
 void FingerprintBuilder::apply_decision(const ResultEntries& decision) {

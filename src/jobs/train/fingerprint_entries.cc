@@ -23,11 +23,12 @@ void add_fingerprint_entry(size_t index, const Fingerprint& terms, ResultEntries
   entries[kFirstKey + index] = encode_fingerprint(terms);
 }
 
-void add_fingerprint_entry(const ColumnSums& column_sums, ColumnSpan columns, std::span<const uint64_t> sums,
-                           ResultEntries& entries) {
-  Fingerprint terms;
-  for (size_t index = 0; index < columns.size(); ++index) terms += hash_column_sum(columns[index]->name, sums[index]);
-  add_fingerprint_entry(column_sums.find_column_index(*columns.front()), terms, entries);
+void add_fingerprint_entries(const ColumnSums& column_sums, ColumnSpan columns, std::span<const uint64_t> sums,
+                             ResultEntries& entries) {
+  for (size_t index = 0; index < columns.size(); ++index) {
+    add_fingerprint_entry(column_sums.find_column_index(*columns[index]),
+                          hash_column_sum(columns[index]->name, sums[index]), entries);
+  }
 }
 
 Fingerprint sum_fingerprint_entries(const ResultEntries& decision) {

@@ -11,9 +11,9 @@ Fingerprint decode_fingerprint(ByteView encoded);
 
 // Adds the `terms` of a tile. No other tile may use its `index`.
 void add_fingerprint_entry(size_t index, const Fingerprint& terms, ResultEntries& entries);
-// Adds the entry of a tile, whose `columns` have `sums` over all rows. No other tile may add these columns.
-void add_fingerprint_entry(const ColumnSums& column_sums, ColumnSpan columns, std::span<const uint64_t> sums,
-                           ResultEntries& entries);
+// Adds an entry for each of `columns`, which have `sums` over all rows.
+void add_fingerprint_entries(const ColumnSums& column_sums, ColumnSpan columns, std::span<const uint64_t> sums,
+                             ResultEntries& entries);
 
 // Returns the sum of the terms in `decision`.
 Fingerprint sum_fingerprint_entries(const ResultEntries& decision);

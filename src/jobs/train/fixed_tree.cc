@@ -6,6 +6,8 @@
 #include <tuple>
 
 #include "common/canonical_json.h"
+#include "jobs/reuse/cached_step.h"
+#include "jobs/reuse/node_digests.h"
 #include "jobs/train/leaf_sums.h"
 #include "model/job.h"
 #include "model/split_rules.h"
@@ -72,8 +74,16 @@ std::vector<uint64_t> FixedTree::count_leaves(ShardRouter& router, RowRange shar
 std::unique_ptr<Step> FixedTree::create_step(double progress) const {
   if (splits_.empty()) return nullptr;
   const auto router = std::make_shared<ShardRouter>(source_, tree_);
-  return std::make_unique<CounterStep>("fixed splits", ProgressRange{progress, progress},
-                                       [this, router](RowRange shard) { return count_leaves(*router, shard); });
+  auto step = std::make_unique<CounterStep>("fixed splits", ProgressRange{progress, progress},
+                                            [this, router](RowRange shard) { return count_leaves(*router, shard); });
+  const ResultCache results(source_.get_context());
+  NodeDigests digests(results, *tree_);
+  Bytes description;
+  for (uint32_t index = 0; index < tree_->size(); ++index) {
+    const ResultDigest digest = digests.compute_digest(index);
+    description.append(digest.data(), digest.size()).push_back((*tree_)[index].split ? 's' : 'l');
+  }
+  return create_cached_step(std::move(step), source_.get_context(), description);
 }
 
 void FixedTree::apply_decision(const ResultEntries& decision) {

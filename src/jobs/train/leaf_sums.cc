@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "jobs/reuse/cached_step.h"
 #include "model/job.h"
 #include "shard/amount_source.h"
 
@@ -59,7 +60,7 @@ std::unique_ptr<Step> create_root_sum_step(const BinSource& source, uint64_t row
         "cannot sum amounts or weights: row_count={}, expected less than {}; select rows with input.filter", row_count,
         kSummedRowLimit);
   }
-  return std::make_unique<CounterStep>("sums", ProgressRange{progress, progress}, [&source](RowRange shard) {
+  auto step = std::make_unique<CounterStep>("sums", ProgressRange{progress, progress}, [&source](RowRange shard) {
     const std::vector<uint8_t> strata = source.has_strata() ? source.list_strata(shard) : std::vector<uint8_t>();
     Counters counters;
     append_node_sums(
@@ -67,6 +68,7 @@ std::unique_ptr<Step> create_root_sum_step(const BinSource& source, uint64_t row
         counters);
     return counters;
   });
+  return create_cached_step(std::move(step), source.get_context(), "");
 }
 
 }  // namespace exactsplit

@@ -9,29 +9,9 @@
 
 #include "jobs/train/fixed_tree.h"
 #include "jobs/train/histogram_step.h"
-#include "jobs/train/parent_histograms.h"
 #include "scoring/stratum.h"
 
 namespace exactsplit {
-
-struct PassNode {
-  uint32_t node_index = 0;
-  Range leaves;              // The leaves of its SiblingSet that hold its rows.
-  bool is_retained = false;  // Owners keep its histograms for the next pass.
-};
-
-// The subtrees of a root, or of one or two children of the same parent. Members count the leaves, and the owner sums
-// them for the nodes above.
-struct SiblingSet {
-  std::vector<uint32_t> leaves;
-  std::vector<PassNode> searched_nodes;
-  // An owner with state derives this element of `leaves` as the retained node `parent_key` minus the others.
-  std::optional<uint32_t> derived_leaf;
-  uint32_t parent_key = 0;
-};
-
-// Returns the indices in siblings.leaves of the leaves that members count.
-std::vector<uint32_t> list_counted_leaves(const SiblingSet& siblings, bool has_parents);
 
 // What stays the same in all passes over one tree. The referenced objects must outlive the steps.
 struct SearchInput {
@@ -54,9 +34,8 @@ struct SearchInput {
 struct PassInput {
   SearchInput search;
   TreePointer tree;
-  std::vector<SiblingSet> sibling_sets;       // At least one.
-  const ParentHistograms* parents = nullptr;  // What the previous step retained. Null if no leaf is derived.
-  ParentHistograms* retained = nullptr;
+  std::vector<SiblingSet> sibling_sets;  // At least one.
+  uint32_t max_depth = 0;                // Of the tree that the pass grows.
 };
 
 struct PassOptions {
@@ -73,7 +52,7 @@ struct PassOptions {
 enum class PassEntryKind : uint32_t {
   kSplit = 1,     // By node index: the split entry (split_entry.h).
   kConfounding,   // By node index of the root: the confounding entry (confounding.h).
-  kFeatureGains,  // By tile index: the result of encode_feature_gains.
+  kFeatureGains,  // By feature index: the result of encode_feature_gains.
 };
 
 struct PassKey {
@@ -87,6 +66,6 @@ struct PassKey {
 };
 
 // Returns the step that reads each feature once, and finds the best split of every searched node.
-std::unique_ptr<Step> create_pass_step(PassInput input, PassOptions options);
+std::unique_ptr<Step> create_pass_step(const PassInput& input, PassOptions options);
 
 }  // namespace exactsplit

@@ -5,26 +5,12 @@
 #include "jobs/train/column_step.h"
 #include "jobs/train/pass_step.h"
 #include "jobs/train/policy_nodes.h"
-#include "model/constraint_settings.h"
 #include "model/job.h"
 #include "scoring/randomization/balance.h"
 #include "scoring/randomization/confounding.h"
 #include "scoring/sums/propensity_check.h"
-#include "step/known_results.h"
 
 namespace exactsplit {
-namespace {
-
-CacheKey create_passed_key(const JobContext& context, const Manifest& manifest) {
-  return {fmt::format(
-      "unconfounded/{}/{}/{:?}/{}", compute_row_class_digest(context), manifest.compute_digest(context.job->columns),
-      get_rate_column(context.job->settings).value_or(""), context.job->settings.treatment.strata.value_or(""))};
-}
-
-}  // namespace
-
-RandomizationCheck::RandomizationCheck(const BinSource& source, const Manifest& manifest, StratumSpan strata)
-    : source_(source), strata_(strata), passed_key_(create_passed_key(source.get_context(), manifest)) {}
 
 std::unique_ptr<Step> RandomizationCheck::create_confounding_step(const TreePointer& tree,
                                                                   std::vector<const ManifestColumn*> columns,
@@ -44,10 +30,8 @@ std::unique_ptr<Step> RandomizationCheck::create_confounding_step(const TreePoin
       entries[column_index << 32 | root_index] = *std::move(entry);
     }
   };
-  const std::optional<ResultEntries> known_result = find_passed_check(*source_.get_context().cache, passed_key_);
-  return skip_known_tiles(create_column_step({source_, tree, tree->list_roots(), std::move(columns), check_column},
-                                             "confounding", progress),
-                          [known_result](uint32_t /*tile_index*/) { return known_result; });
+  return create_column_step({source_, tree, tree->list_roots(), std::move(columns), check_column}, "confounding",
+                            progress);
 }
 
 void RandomizationCheck::add_confounding_entry(uint32_t root_index, const Bytes& entry) {
@@ -72,8 +56,6 @@ void RandomizationCheck::check_tree(const Tree& tree, uint32_t complete_depth) {
     if (stratum.settings->sums) throw_propensity_error(*stratum.settings, entry, stratum.text);
     throw_confounding_error(entry, kBalanceCheckOption, stratum.text);
   }
-  if (needs_confounding_check(source_.get_context().job->settings))
-    record_passed_check(*source_.get_context().cache, passed_key_);
   std::vector<uint32_t> indices = list_nodes_in_policy_order(tree);
   std::ranges::stable_sort(indices, {}, [&](uint32_t index) { return tree[index].get_depth(); });
   for (const uint32_t index : indices) {

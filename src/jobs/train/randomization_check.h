@@ -15,7 +15,7 @@ namespace exactsplit {
 class RandomizationCheck {
  public:
   // The arguments must outlive the check.
-  RandomizationCheck(const BinSource& source, const Manifest& manifest, StratumSpan strata);
+  RandomizationCheck(const BinSource& source, StratumSpan strata) : source_(source), strata_(strata) {}
 
   // Returns the step that checks `columns` for confounding at the roots, or null if there is nothing to check.
   [[nodiscard]] std::unique_ptr<Step> create_confounding_step(const TreePointer& tree,
@@ -34,7 +34,6 @@ class RandomizationCheck {
 
   const BinSource& source_;
   StratumSpan strata_;
-  CacheKey passed_key_;  // Cached for later jobs once all of the job's columns have passed the confounding check.
   std::map<uint32_t, Bytes> confounding_entries_;  // By node index of the root.
   uint32_t checked_depth_ = 0;
 };

@@ -34,7 +34,7 @@ struct TilePlanInput {
   uint64_t input_row_count = 0;
   StatisticPointer statistic;
   bool keeps_column_order = false;  // Lets the reads of adjacent columns merge within little memory.
-  bool has_fixed_owners = true;     // The owner of a column may retain its histograms for the next step.
+  bool has_fixed_owners = true;     // The owner of a column may subtract from its histograms in the next step.
   std::function<uint32_t(const ManifestColumn&)> find_column_group;  // If empty, members count their own rows.
   uint64_t state_bytes_per_row = kShardStateBytesPerRow;
   bool has_adjacent_groups = false;  // Each holder has one run of column groups.

@@ -52,9 +52,8 @@ void TileSearch::score_histogram(uint32_t feature_index, uint32_t node_index, co
     get_searcher(CountSpan(*node.counts)).add_feature(name_index, feature.kind, histogram, original_bins);
   }
   if (node.get_depth() < options_.ranked_depth) {
-    if (gains_.node_gains.empty()) gains_.first_feature_index = feature_index;
-    gains_.node_gains[node_index].push_back(
-        get_ranking_gain(find_balanced_split(settings, node.get_totals(), feature.kind, histogram)));
+    gains_[feature_index][node_index] =
+        get_ranking_gain(find_balanced_split(settings, node.get_totals(), feature.kind, histogram));
   }
 }
 
@@ -83,11 +82,10 @@ void TileSearch::finish_searches() {
   searchers_.clear();
 }
 
-ResultEntries TileSearch::build_entries(uint32_t tile_index) {
+ResultEntries TileSearch::build_entries() {
   finish_searches();
-  if (!gains_.node_gains.empty()) {
-    entries_[PassKey{PassEntryKind::kFeatureGains, tile_index}.encode_key()] = encode_feature_gains(gains_);
-  }
+  for (const auto& [feature_index, gains] : gains_)
+    entries_[PassKey{PassEntryKind::kFeatureGains, feature_index}.encode_key()] = encode_feature_gains(gains);
   return std::move(entries_);
 }
 

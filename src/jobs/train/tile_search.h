@@ -13,18 +13,17 @@
 namespace exactsplit {
 
 // Scores the merged histograms of one tile of a pass. Not thread-safe.
-class TileSearch {
+class TileSearch final : public HistogramScorer {
  public:
   // The arguments must outlive the search. `thresholds` is by node index, and all tiles of the step share it.
   TileSearch(const PassInput& input, const PassOptions& options, std::span<NodeThresholds> thresholds)
       : input_(input), options_(options), thresholds_(thresholds) {}
 
-  // Every feature of the tile is added in ascending order for each node. `histogram` is unchanged on return. That of a
-  // root has all its bins.
-  void add_histogram(uint32_t feature_index, uint32_t node_index, const DecodedHistogram& histogram);
+  // The histogram of a root has all its bins.
+  void add_histogram(uint32_t feature_index, uint32_t node_index, const DecodedHistogram& histogram) override;
 
   // PassEntryKind describes the entries.
-  ResultEntries build_entries(uint32_t tile_index);
+  ResultEntries build_entries() override;
 
  private:
   // `histogram` has the treatments of the node's stratum. It is a HistogramView of counts, or a SumHistogram.
@@ -38,7 +37,7 @@ class TileSearch {
   const PassOptions& options_;
   std::span<NodeThresholds> thresholds_;
   std::map<uint32_t, std::variant<SplitSearcher, SumSplitSearcher>> searchers_;  // By node index.
-  TileGains gains_;
+  std::map<uint32_t, NodeGains> gains_;                                          // By feature index.
   ResultEntries entries_;
 };
 

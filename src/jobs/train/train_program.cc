@@ -5,6 +5,7 @@
 #include "jobs/freeze/freeze_program.h"
 #include "jobs/memory/memory_demand.h"
 #include "jobs/policy/policy_index.h"
+#include "jobs/reuse/result_cache.h"
 #include "jobs/train/budget_builder.h"
 #include "jobs/train/cutoff_builder.h"
 #include "jobs/train/fingerprint_builder.h"
@@ -29,7 +30,7 @@ constexpr double kTreeEndProgress = 0.99;
 Speculation parse_speculation(const nlohmann::json& parameters) {
   if (parameters.is_null()) return Speculation::kAutomatic;
   const JsonField field(parameters, "parameters");
-  field.check_keys({"speculation", "row_group_width", "team_size"});
+  field.check_keys({"speculation", "row_group_width", "team_size", "reuse_histograms"});
   const std::optional<JsonField> member = field.find_member("speculation");
   if (!member) return Speculation::kAutomatic;
   return member->get_boolean() ? Speculation::kAlways : Speculation::kNever;
@@ -176,6 +177,7 @@ class TrainProgram final : public StagedProgram {
 void validate_train_request(const nlohmann::json& parameters, const Job& /*job*/) {
   parse_speculation(parameters);
   parse_row_group_width(parameters);
+  parse_histogram_reuse(parameters);
 }
 
 std::unique_ptr<JobProgram> create_train_program(const JobContext& context) {

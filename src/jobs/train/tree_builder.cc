@@ -37,7 +37,7 @@ TreeBuilder::TreeBuilder(const BinSource& source, const Manifest& manifest, Stra
               fixed_tree.get_initial_tree()->list_leaves()),
       are_roots_counted_(!grower_.get_frontier().empty() && get_tree()->size() == strata.size()),
       guesser_({source, job_.settings, strata, features_, &fixed_tree}, grower_, speculation),
-      randomization_check_(source, manifest, strata),
+      randomization_check_(source, strata),
       remaining_progress_(progress) {}
 
 ProgressRange TreeBuilder::advance_progress(double share) {
@@ -60,10 +60,7 @@ std::unique_ptr<Step> TreeBuilder::create_preparation_step() {
     if (std::unique_ptr<Step> step = create_confounding_step()) return step;
   }
   std::unique_ptr<Step> step = guesser_.create_step(advance_progress(kGuessStepShare));
-  if (step) {
-    step_kind_ = StepKind::kGuess;
-    grower_.discard_parents();
-  }
+  if (step) step_kind_ = StepKind::kGuess;
   return step;
 }
 

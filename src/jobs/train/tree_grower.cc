@@ -7,29 +7,12 @@
 #include "scoring/split/split_entry.h"
 
 namespace exactsplit {
-namespace {
-
-// Retaining and subtracting cost time for each cell, and save time for each row. With more cells for each row than
-// this, counting both children is as fast and needs no memory (journal/sibling-subtraction.md).
-constexpr uint64_t kMaxRetainedCellsPerRow = 4;
-// The histograms of one pass may displace cached bins from this fraction of the cache.
-constexpr uint64_t kRetainedCacheDivisor = 4;
-
-uint64_t compute_min_retained_rows(const SearchInput& search) {
-  uint64_t bin_count = 0;
-  for (const ManifestColumn* feature : search.features) bin_count += feature->get_bin_count();
-  return bin_count * search.settings.get_class_count() / std::max<size_t>(1, search.features.size()) /
-         kMaxRetainedCellsPerRow;
-}
-
-}  // namespace
 
 TreeGrower::TreeGrower(const SearchInput& search, uint32_t max_depth, TreePointer tree,
                        std::span<const uint32_t> leaves)
     : search_(search),
       features_by_name_(search.settings.features.size()),
       max_depth_(max_depth),
-      min_retained_rows_(compute_min_retained_rows(search)),
       tree_(std::move(tree)) {
   for (uint32_t index = 0; index < search.features.size(); ++index) {
     features_by_name_[search.find_name_index(index)] = search.features[index];
@@ -54,26 +37,21 @@ bool TreeGrower::is_fixed(const TreeNode& node) const {
   return search_.fixed_tree != nullptr && search_.fixed_tree->contains_node(node);
 }
 
-bool TreeGrower::is_retained(const TreeNode& node) const {
-  return !node.split && node.get_depth() + 1 < max_depth_ && node.row_count >= min_retained_rows_;
-}
-
 void TreeGrower::add_subtree(const Tree& guess, uint32_t node_index, SiblingSet& siblings) const {
   const TreeNode& node = guess[node_index];
   const bool has_search = is_searched(node);
-  const size_t search_index = siblings.searched_nodes.size();
-  if (has_search) siblings.searched_nodes.push_back({node_index, {siblings.leaves.size()}, is_retained(node)});
+  const size_t search_index = siblings.scored_nodes.size();
+  if (has_search) siblings.scored_nodes.push_back({node_index, {siblings.leaves.size()}});
   if (node.split) {
     add_subtree(guess, node.left_index, siblings);
     add_subtree(guess, node.left_index + 1, siblings);
   } else {
     siblings.leaves.push_back(node_index);
   }
-  if (has_search) siblings.searched_nodes[search_index].leaves.end = siblings.leaves.size();
+  if (has_search) siblings.scored_nodes[search_index].leaves.end = siblings.leaves.size();
 }
 
 std::vector<SiblingSet> TreeGrower::list_sibling_sets(const Tree& guess) const {
-  const std::vector<uint32_t> previous_indices = parents_ ? guess_->map_nodes(*tree_) : std::vector<uint32_t>();
   std::vector<SiblingSet> sibling_sets;
   std::optional<uint32_t> previous_parent_index;
   for (const uint32_t node_index : frontier_) {
@@ -85,17 +63,14 @@ std::vector<SiblingSet> TreeGrower::list_sibling_sets(const Tree& guess) const {
     if (std::exchange(previous_parent_index, parent_index) == parent_index) continue;
     const TreeNode& parent = guess[parent_index];
     SiblingSet& siblings = sibling_sets.emplace_back();
+    siblings.parent_index = parent_index;
     for (const uint32_t index : {parent.left_index, parent.left_index + 1}) {
       // Only in the first pass below fixed splits can a sibling have a split.
-      if (!(*tree_)[index].split) add_subtree(guess, index, siblings);
-    }
-    if (!parents_) continue;
-    siblings.parent_key = previous_indices[parent_index];
-    const TreeNode& counted_parent = (*guess_)[siblings.parent_key];
-    const auto largest =
-        std::ranges::max_element(siblings.leaves, {}, [&](uint32_t index) { return guess[index].row_count; });
-    if (counted_parent.id == parent.id && is_retained(counted_parent) && is_searched(guess[*largest])) {
-      siblings.derived_leaf = largest - siblings.leaves.begin();
+      if ((*tree_)[index].split) {
+        siblings.parent_index.reset();
+      } else {
+        add_subtree(guess, index, siblings);
+      }
     }
   }
   return sibling_sets;
@@ -104,29 +79,34 @@ std::vector<SiblingSet> TreeGrower::list_sibling_sets(const Tree& guess) const {
 void TreeGrower::add_unsearched_roots(std::vector<SiblingSet>& sibling_sets) const {
   for (const uint32_t index : tree_->list_roots()) {
     if (is_searched((*tree_)[index]) || search_.strata[index].treatments.size() == 1) continue;
-    sibling_sets.push_back({.leaves = {index}, .searched_nodes = {{index, {0, 1}}}});
+    sibling_sets.push_back({.leaves = {index}, .scored_nodes = {{index, {0, 1}}}});
   }
+}
+
+uint64_t TreeGrower::count_pass_rows(const Tree& guess, std::span<const SiblingSet> sibling_sets) const {
+  const std::vector<uint32_t> previous_indices = guess_ ? guess_->map_nodes(*tree_) : std::vector<uint32_t>();
+  const uint64_t min_parent_rows = compute_min_parent_rows(search_.settings, search_.features);
+  uint64_t row_count = 0;
+  for (const SiblingSet& siblings : sibling_sets) {
+    bool has_parent = false;
+    if (guess_ && siblings.parent_index) {
+      const TreeNode& counted = (*guess_)[previous_indices[*siblings.parent_index]];
+      has_parent =
+          counted.id == guess[*siblings.parent_index].id && !counted.split && counted.row_count >= min_parent_rows;
+    }
+    for (const uint32_t index : plan_sibling_work(guess, siblings, siblings.scored_nodes, has_parent).counted_leaves)
+      row_count += guess[siblings.leaves[index]].row_count;
+  }
+  return row_count;
 }
 
 std::unique_ptr<Step> TreeGrower::create_pass(TreePointer guess, PassOptions options) {
   std::vector<SiblingSet> sibling_sets = list_sibling_sets(*guess);
   if (options.checks_confounding && !guess_) add_unsearched_roots(sibling_sets);
+  counted_row_count_ = count_pass_rows(*guess, sibling_sets);
   guess_ = std::move(guess);
   runner_up_count_ = options.runner_up_count;
-  counted_row_count_ = 0;
-  bool retains_node = false;
-  for (const SiblingSet& siblings : sibling_sets) {
-    retains_node |= std::ranges::any_of(siblings.searched_nodes, &PassNode::is_retained);
-    for (const uint32_t index : list_counted_leaves(siblings, true)) {
-      counted_row_count_ += (*guess_)[siblings.leaves[index]].row_count;
-    }
-  }
-  if (retains_node) {
-    const JobContext& context = search_.source.get_context();
-    retained_ = std::make_unique<ParentHistograms>(*context.cache, context.cluster.cache_bytes / kRetainedCacheDivisor);
-  }
-  return create_pass_step({search_, guess_, std::move(sibling_sets), parents_.get(), retained_.get()},
-                          std::move(options));
+  return create_pass_step({search_, guess_, std::move(sibling_sets), max_depth_}, std::move(options));
 }
 
 LeafSplit TreeGrower::convert_split(uint32_t node_index, Split split) const {
@@ -151,7 +131,6 @@ std::optional<LeafSplit> TreeGrower::decide_node(const TreeNode& node, uint32_t 
 }
 
 std::vector<uint32_t> TreeGrower::apply_decision(const ResultEntries& decision) {
-  parents_ = std::move(retained_);
   // The indices of nodes whose rows are proven, in guess_ and in the new tree.
   std::deque<std::pair<uint32_t, uint32_t>> proven_nodes;
   for (const uint32_t index : frontier_) proven_nodes.emplace_back(index, index);

@@ -32,16 +32,13 @@ class TreeGrower {
   // Returns the indices of the nodes that it has split.
   std::vector<uint32_t> apply_decision(const ResultEntries& decision);
 
-  // Call it if another step comes before the next pass: owners have state only from the previous step.
-  void discard_parents() { parents_.reset(); }
-
-  // Returns the rows that the latest pass counts if owners have their state.
+  // Returns the rows that the latest pass counts if owners have cached only the leaves of the previous one.
   [[nodiscard]] uint64_t get_counted_row_count() const { return counted_row_count_; }
 
  private:
   [[nodiscard]] bool is_searched(const TreeNode& node) const;
   [[nodiscard]] bool is_fixed(const TreeNode& node) const;
-  [[nodiscard]] bool is_retained(const TreeNode& node) const;
+  [[nodiscard]] uint64_t count_pass_rows(const Tree& guess, std::span<const SiblingSet> sibling_sets) const;
   [[nodiscard]] std::vector<SiblingSet> list_sibling_sets(const Tree& guess) const;
   void add_subtree(const Tree& guess, uint32_t node_index, SiblingSet& siblings) const;
   // A stratum that cannot be split still needs the confounding check.
@@ -53,15 +50,12 @@ class TreeGrower {
   SearchInput search_;
   std::vector<const ManifestColumn*> features_by_name_;  // Null for a feature that is not searched.
   uint32_t max_depth_;
-  uint64_t min_retained_rows_;
   TreePointer tree_;
   std::vector<uint32_t> frontier_;
   std::vector<LeafSplit> runner_ups_;
   TreePointer guess_;
   uint32_t runner_up_count_ = 0;  // Of the current pass.
   uint64_t counted_row_count_ = 0;
-  std::unique_ptr<ParentHistograms> parents_;   // Of the previous pass.
-  std::unique_ptr<ParentHistograms> retained_;  // Of the current pass.
 };
 
 }  // namespace exactsplit

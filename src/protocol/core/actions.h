@@ -53,6 +53,11 @@ struct TileFinalized {
 
 using TaskResult = std::variant<TileComputed, TileMerged, TileFinalized>;
 
+struct TilesLookedUp {
+  std::vector<TileLookup> tiles;  // Those of which something was found.
+  bool awaits_other_job = false;  // See Step::awaits_other_job.
+};
+
 struct Admission {
   wire::Capacity capacity;
   RangeSet readable_rows;
@@ -106,6 +111,13 @@ struct CancelTasks {};
 struct PrepareStep {
   StepToken token;
   DecisionLog decisions;
+};
+
+// Find the parts of `tasks` that are not yet among their cached_parts. Reply: handle_lookup_result.
+struct LookUpTiles {
+  StepToken token;
+  std::vector<TileTask> tasks;
+  RangeSet owned_tiles;
 };
 
 // Announces the step's ComputeTile actions that are not stolen, so that their input is read ahead. They follow in this
@@ -193,10 +205,10 @@ struct StoreOutcome {
   std::optional<Error> error;
 };
 
-using Action =
-    std::variant<SendMessage, BeginEpoch, CancelTasks, PrepareStep, AnnounceTiles, ComputeTile, ListWorkers, MergeTile,
-                 FinalizeTile, ProbeSpeed, RequestAdmission, ReleaseAdmission, LoadStoreSnapshot, StorePlan,
-                 StoreCheckpoints, LoadTileCheckpoint, RecordStatistics, CheckOutcome, StoreOutcome>;
+using Action = std::variant<SendMessage, BeginEpoch, CancelTasks, PrepareStep, LookUpTiles, AnnounceTiles, ComputeTile,
+                            ListWorkers, MergeTile, FinalizeTile, ProbeSpeed, RequestAdmission, ReleaseAdmission,
+                            LoadStoreSnapshot, StorePlan, StoreCheckpoints, LoadTileCheckpoint, RecordStatistics,
+                            CheckOutcome, StoreOutcome>;
 using ActionQueue = std::vector<Action>;
 
 }  // namespace exactsplit

@@ -7,8 +7,6 @@ void JobHistory::add_decision(uint32_t step_index, Bytes decision) {
   decisions_.push_back(std::make_shared<const Bytes>(std::move(decision)));
   finished_tiles_ = {};
   entries_.clear();
-  unretained_tiles_.clear();
-  std::erase_if(retained_groups_, [this](const auto& entry) { return entry.first + 1 < get_step_index(); });
 }
 
 void JobHistory::add_decisions(const wire::Decisions& decisions) {
@@ -23,18 +21,19 @@ wire::Decisions JobHistory::encode_decisions(uint32_t first_step_index) const {
   return encoded;
 }
 
+wire::Entries JobHistory::encode_selected_entries(const std::set<uint64_t>& keys) const {
+  wire::Entries encoded;
+  for (const uint64_t key : keys) {
+    wire::Entries::Entry& entry = *encoded.add_entries();
+    entry.set_key(key);
+    entry.set_value(entries_.at(key));
+  }
+  return encoded;
+}
+
 void JobHistory::add_own_result(const PreparedStep& step, uint32_t tile_index, const TileResult& result) {
   for (const auto& [key, value] : result.entries) add_entry(step, key, value);
   finished_tiles_.insert(tile_index);
-  if (!result.retained_state) return;
-
-  const std::vector<TileLayout>& tiles = step.layout.tiles;
-  if (unretained_tiles_.empty()) {
-    for (size_t index = 0; index < tiles.size(); ++index) unretained_tiles_[tiles[index].get_group_key()].insert(index);
-  }
-  RangeSet& unretained = unretained_tiles_[tiles[tile_index].get_group_key()];
-  unretained = unretained.compute_difference(RangeSet({tile_index, tile_index + 1}));
-  if (unretained.empty()) retained_groups_[get_step_index()].insert(tiles[tile_index].get_group_key());
 }
 
 void JobHistory::add_results(const PreparedStep& step, const wire::RangeSet& finished_tiles,

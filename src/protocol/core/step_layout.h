@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "protocol/core/part_set.h"
 
 namespace exactsplit {
 
@@ -31,8 +32,11 @@ struct TileLayout {
   std::optional<uint32_t> column_group;
   bool is_second_copy = false;  // The column group's second holder counts the tile instead, if there is one.
   ScanPosition scan_position;
+  // The tile's result is the merge of this many parts, which members look up in their caches before the tile starts. It
+  // is finished without counting if they find all. 0 disables the lookup.
+  uint32_t part_count = 0;
 
-  // Equal for tiles with the same owner. The owner's retained state is tracked by this key.
+  // Equal for tiles with the same owner.
   [[nodiscard]] uint64_t get_group_key() const {
     return (column_group ? uint64_t{*column_group} + 1 : 0) << 32 | group_index;
   }
@@ -53,10 +57,9 @@ struct StepLayout {
 
 struct TileTask {
   uint32_t tile_index = 0;
-  // True if the owner finalized every tile of this group with retained_state set, in the previous step.
-  // All workers get the same value, but it may differ when the tile is repeated in a later epoch. The step's
-  // decision must not differ.
-  bool owner_has_state = false;
+  // The union of all members' TileLookup::parts. All members get the same value, but it may differ when the tile is
+  // repeated in a later epoch. The step's decision must not differ.
+  PartSet cached_parts;
   // The tile that this thread will probably count next over the same shards, if any.
   std::optional<uint32_t> next_tile_index;
   ScanPosition scan_position;  // From the tile's layout.
@@ -67,7 +70,14 @@ using ResultEntries = std::map<uint64_t, Bytes>;
 
 struct TileResult {
   ResultEntries entries;
-  bool retained_state = false;  // The owner keeps this tile's merged counts for a later step.
+};
+
+// What one member has cached of a tile.
+struct TileLookup {
+  uint32_t tile_index = 0;
+  // `entries` has the results of those below TileLayout::part_count. Greater indices have a meaning only to the step.
+  PartSet parts;
+  ResultEntries entries;
 };
 
 }  // namespace exactsplit

@@ -59,7 +59,8 @@ bool is_bulk_message(const wire::Message& message) {
   // A small backup must not wait behind partial sums, because its sender may be about to leave.
   constexpr size_t kMaxControlBackupBytes = size_t{256} << 10;
   if (message.has_result_backup()) return message.ByteSizeLong() > kMaxControlBackupBytes;
-  return message.has_partial() || message.has_report() || message.has_start() || message.has_bulk_connection_request();
+  return message.has_partial() || message.has_report() || message.has_start() || message.has_lookup_report() ||
+         message.has_next_round() || message.has_bulk_connection_request();
 }
 
 bool can_create_participant(const wire::Message& message) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/reduction/step_lookup.h"
+
 namespace exactsplit {
 
 uint64_t PartialSums::count_bytes() const {
@@ -18,16 +20,8 @@ StepSchedule::StepSchedule(StepToken step_token, const StepLayout& layout, const
       resources(member_resources),
       grid_row(links.get_plan(), links.get_slot(), layout),
       shard_setup_cost(layout.shard_setup_cost) {
-  const RangeSet finished_tiles = decode_range_set(start.finished_tiles());
-  const auto retained = start.retained_groups().find(token.step_index - 1);
-  const RangeSet retained_groups =
-      retained == start.retained_groups().end() ? RangeSet() : decode_range_set(retained->second);
-  for (uint32_t tile_index = 0; tile_index < layout.tiles.size(); ++tile_index) {
-    if (finished_tiles.contains(tile_index)) continue;
-    const TileLayout& tile = layout.tiles[tile_index];
-    tiles.push_back({{tile_index, retained_groups.contains(tile.get_group_key())}, tile});
-    tiles.back().task.scan_position = tile.scan_position;
-  }
+  for (const TileTask& task : list_unfinished_tasks(layout, start))
+    tiles.push_back({task, layout.tiles[task.tile_index]});
 }
 
 std::optional<size_t> StepSchedule::find_position(uint32_t tile_index) const {

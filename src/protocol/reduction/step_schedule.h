@@ -40,7 +40,7 @@ struct PartialSums {
 
 // What the parts of a TileReducer share. Constant for one step in one epoch, except for resources.moved_tiles.
 struct StepSchedule {
-  // `start` lists the tiles to skip and the retained groups. The other references must outlive the schedule.
+  // `start` lists the tiles to skip and the cached parts. The other references must outlive the schedule.
   StepSchedule(StepToken step_token, const StepLayout& layout, const wire::Start& start, PeerLinks& peer_links,
                ActionQueue& action_queue, MemberResources& member_resources);
 

@@ -6,6 +6,12 @@
 #include "protocol/reduction/coverage.h"
 
 namespace exactsplit {
+namespace {
+
+// The pause before another lookup round, as a share of the time that the step has waited for another job.
+constexpr double kLookupPauseShare = 0.03;
+
+}  // namespace
 
 StepSequencer::StepSequencer(PeerLinks& links, JobHistory& history, ActionQueue& actions, MemberResources resources,
                              const std::function<wire::MemberStatistics()>& collect_statistics)
@@ -27,6 +33,9 @@ void StepSequencer::handle_message(ReceivedMessage received) {
   const std::optional<Slot> sender = links_.get_plan().find_slot(received.sender.incarnation);
   if (!sender) return;
   wire::Message& message = received.message;
+  // The rounds of a step differ only in their numbers.
+  if (message.has_lookup_report()) message.set_allocated_report(message.release_lookup_report());
+  if (message.has_next_round()) message.set_allocated_start(message.release_next_round());
   if (message.has_sync()) {
     decision_counts_.try_emplace(*sender, message.sync().decision_count());
   } else if (message.has_report()) {
@@ -36,9 +45,9 @@ void StepSequencer::handle_message(ReceivedMessage received) {
       handle_result_backup(*sender, message.result_backup());
     }
   } else if (message.has_start()) {
-    // The first Start of an epoch may repeat the current step. Each later one begins a new step.
-    if (state_ != State::kAwaitingStart || message.step_index() < history_.get_step_index() + (reducer_ ? 1 : 0))
-      return;
+    // The first Start of an epoch may repeat the current step. Each later one begins a new round or step.
+    const bool is_repeated = message.step_index() == started_step_index_ && message.start().round() <= start_.round();
+    if (state_ != State::kAwaitingStart || message.step_index() < history_.get_step_index() || is_repeated) return;
     history_.add_decisions(message.start().decisions());
     if (message.start().has_summary()) actions_.emplace_back(RecordStatistics{message.start().summary()});
     start_step(std::move(*message.mutable_start()));
@@ -49,9 +58,11 @@ void StepSequencer::handle_message(ReceivedMessage received) {
 }
 
 void StepSequencer::handle_report(Slot child, wire::Message message) {
+  const bool is_in_round = state_ == State::kStarting || state_ == State::kLookingUp || state_ == State::kRunning;
   const bool is_expected = message.report().is_sync_reply()
                                ? state_ == State::kSynchronizing
-                               : state_ == State::kRunning && message.step_index() == history_.get_step_index();
+                               : is_in_round && message.step_index() == history_.get_step_index() &&
+                                     message.report().round() == start_.round();
   if (!is_expected || std::ranges::count(links_.get_decision_links().children, child) == 0) return;
   history_.add_decisions(message.report().decisions());
   decision_counts_[child] = message.step_index();
@@ -59,6 +70,8 @@ void StepSequencer::handle_report(Slot child, wire::Message message) {
 }
 
 void StepSequencer::handle_result_backup(Slot sender, const wire::Report& backup) {
+  // Its tiles are complete only with the entries of that round's Start.
+  if (backup.round() != 0 && backup.round() != start_.round()) return;
   history_.add_results(*step_, backup.finished_tiles(), backup.entries());
   if (const std::optional<Slot> parent = links_.get_decision_links().parent; !parent || sender == *parent) return;
   backup_tiles_.insert(decode_range_set(backup.finished_tiles()));
@@ -89,6 +102,12 @@ void StepSequencer::handle_tile_checkpoint(StepToken token, wire::TileCheckpoint
   advance_state();
 }
 
+void StepSequencer::handle_lookup_result(StepToken token, const TilesLookedUp& result) {
+  if (token != get_token() || state_ != State::kLookingUp) return;
+  lookup_->add_own_result(result);
+  advance_state();
+}
+
 void StepSequencer::handle_task_result(StepToken token, TaskResult result) {
   if (token != get_token()) return;
   if (const auto* finalized = std::get_if<TileFinalized>(&result)) {
@@ -101,6 +120,11 @@ void StepSequencer::handle_task_result(StepToken token, TaskResult result) {
 
 void StepSequencer::advance_time(Seconds elapsed) {
   if (reducer_) reducer_->advance_time(elapsed);
+  lookup_seconds_ += elapsed;
+  if (delayed_start_ && lookup_seconds_ >= delayed_start_time_) {
+    start_step(std::exchange(delayed_start_, {}).value());
+    advance_state();
+  }
   if (remaining_checkpoint_wait_ <= 0) return;
   remaining_checkpoint_wait_ -= elapsed;
   advance_state();
@@ -119,15 +143,15 @@ void StepSequencer::send_result_backup() {
   wire::Message message;
   wire::Report& backup = *message.mutable_result_backup();
   *backup.mutable_finished_tiles() = encode_range_set(std::exchange(backup_tiles_, {}));
-  for (const uint64_t key : std::exchange(backup_keys_, {})) {
-    wire::Entries::Entry& entry = *backup.mutable_entries()->add_entries();
-    entry.set_key(key);
-    entry.set_value(history_.get_entries().at(key));
-  }
+  *backup.mutable_entries() = history_.encode_selected_entries(std::exchange(backup_keys_, {}));
+  backup.set_round(start_.round());
   links_.send_message(tree.parent ? *tree.parent : tree.children.back(), history_.get_step_index(), std::move(message));
 }
 
-bool StepSequencer::has_pending_task() const { return !step_ || (reducer_ && reducer_->has_pending_task()); }
+bool StepSequencer::has_pending_task() const {
+  return !step_ || (state_ == State::kLookingUp && !lookup_->has_own_result()) ||
+         (reducer_ && reducer_->has_pending_task());
+}
 
 void StepSequencer::advance_state() {
   const TreeLinks& tree = links_.get_decision_links();
@@ -136,12 +160,10 @@ void StepSequencer::advance_state() {
     const bool has_checkpoint = tree.parent || load_checkpoint();
     if (child_reports_.size() == tree.children.size() && prepare_step() && has_checkpoint) finish_round();
   }
-  if (state_ != State::kRunning || !prepare_step()) return;
-  if (step_->layout.tiles.empty()) {
-    state_ = State::kComplete;
-    return;
-  }
-  if (!reducer_) start_reduction();
+  if (state_ == State::kLookingUp && lookup_->has_own_result() && child_reports_.size() == tree.children.size())
+    finish_lookup_round();
+  if (state_ == State::kStarting && prepare_step()) begin_round();
+  if (state_ != State::kRunning) return;
   merge_child_results();
   if (child_reports_.size() == tree.children.size() && reducer_->has_sent_all_tiles() &&
       covers_all_tiles(history_.get_finished_tiles(), required_tiles_)) {
@@ -152,6 +174,7 @@ void StepSequencer::advance_state() {
 bool StepSequencer::prepare_step() {
   if (requested_step_ != get_token()) {
     requested_step_ = get_token();
+    lookup_.reset();
     step_.reset();
     actions_.emplace_back(PrepareStep{get_token(), history_.get_decisions()});
   }
@@ -171,7 +194,8 @@ bool StepSequencer::load_checkpoint() {
 }
 
 void StepSequencer::start_step(wire::Start start) {
-  state_ = State::kRunning;
+  state_ = State::kStarting;
+  started_step_index_ = history_.get_step_index();
   reducer_.reset();
   backup_tiles_ = {};
   backup_keys_.clear();
@@ -179,16 +203,54 @@ void StepSequencer::start_step(wire::Start start) {
   if (!links_.get_decision_links().parent) add_to_backup(history_.get_finished_tiles(), history_.get_entries());
   start_ = std::move(start);
   start_.clear_decisions();
+  if (!links_.get_decision_links().parent)
+    *start_.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
   for (const Slot child : links_.get_decision_links().children) {
     wire::Message message;
-    *message.mutable_start() = start_;
-    *message.mutable_start()->mutable_decisions() = history_.encode_decisions(decision_counts_.at(child));
+    wire::Start& child_start = *(start_.round() == 0 ? message.mutable_start() : message.mutable_next_round()) = start_;
+    *child_start.mutable_decisions() = history_.encode_decisions(decision_counts_.at(child));
     links_.send_message(child, history_.get_step_index(), std::move(message));
   }
   prepare_step();
 }
 
+void StepSequencer::begin_round() {
+  if (step_->layout.tiles.empty()) {
+    state_ = State::kComplete;
+    return;
+  }
+  if (!StepLookup::is_lookup_round(step_->layout, start_)) return start_reduction();
+  state_ = State::kLookingUp;
+  if (!lookup_) {
+    lookup_.emplace(*step_, history_);
+    lookup_seconds_ = 0;
+  }
+  actions_.emplace_back(lookup_->begin_round(get_token(), start_, links_));
+}
+
+void StepSequencer::finish_lookup_round() {
+  for (const auto& [child, message] : child_reports_) lookup_->add_child_report(message.report());
+  wire::Report report = merge_child_reports();
+  if (links_.get_decision_links().parent) {
+    lookup_->write_report(report);
+    return send_report(std::move(report));
+  }
+  lookup_->finish_tiles();
+  if (covers_all_tiles(history_.get_finished_tiles(), RangeSet({0, step_->layout.tiles.size()})))
+    return decide_step(report);
+  wire::Start start;
+  start.set_round(start_.round() + 1);
+  lookup_->write_start(start);
+  // The first round tells the members which parts are missing. They may then see no reason to wait.
+  if (start.ends_lookup() || start_.round() == 0) return start_step(std::move(start));
+  state_ = State::kAwaitingStart;
+  delayed_start_ = std::move(start);
+  delayed_start_time_ = lookup_seconds_ * (1 + kLookupPauseShare);
+}
+
 void StepSequencer::start_reduction() {
+  state_ = State::kRunning;
+  history_.add_results(*step_, {}, start_.entries());
   const Topology& topology = links_.get_plan().get_topology();
   required_tiles_ = {};
   for (size_t tile_index = 0; tile_index < step_->layout.tiles.size(); ++tile_index) {
@@ -214,58 +276,49 @@ void StepSequencer::merge_child_results() {
   }
 }
 
-// Returns the subtree's retained groups and statistics.
+// Returns the subtree's statistics.
 wire::Report StepSequencer::merge_child_reports() {
   wire::Report merged;
   wire::MemberStatistics& statistics = *merged.add_statistics() = collect_statistics_();
   statistics.set_slot(links_.get_slot());
   statistics.set_peer_count(links_.get_peer_count());
-
-  std::map<uint32_t, RangeSet> retained_groups;
-  for (const TileLayout& tile : step_->layout.tiles) {
-    if (links_.get_reduction_links(tile).parent) continue;
-    for (const auto& [step_index, groups] : history_.get_retained_groups()) {
-      if (groups.contains(tile.get_group_key())) retained_groups[step_index].insert(tile.get_group_key());
-    }
-  }
-  for (const auto& [child, message] : std::exchange(child_reports_, {})) {
+  for (const auto& [child, message] : std::exchange(child_reports_, {}))
     merged.mutable_statistics()->MergeFrom(message.report().statistics());
-    for (const auto& [step_index, groups] : message.report().retained_groups()) {
-      retained_groups[step_index].insert(decode_range_set(groups));
-    }
-  }
-  for (const auto& [step_index, groups] : retained_groups) {
-    (*merged.mutable_retained_groups())[step_index] = encode_range_set(groups);
-  }
   return merged;
 }
 
 void StepSequencer::finish_round() {
   const bool is_sync = state_ == State::kSynchronizing;
   merge_child_results();
-  wire::Message message;
-  wire::Report& report = *message.mutable_report() = merge_child_reports();
+  wire::Report report = merge_child_reports();
   if (const std::optional<Slot> parent = links_.get_decision_links().parent) {
     report.set_is_sync_reply(is_sync);
     if (is_sync) *report.mutable_decisions() = history_.encode_decisions(decision_counts_.at(*parent));
     *report.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
     *report.mutable_entries() = encode_entries(history_.get_entries());
-    links_.send_message(*parent, history_.get_step_index(), std::move(message));
-    state_ = State::kAwaitingStart;
-    return;
+    return send_report(std::move(report));
   }
+  if (!is_sync) return decide_step(report);
+  const wire::TileCheckpoint checkpoint = std::exchange(checkpoint_, {});
+  history_.add_results(*step_, checkpoint.finished_tiles(), checkpoint.entries());
+  history_.set_root_epoch(get_token().epoch);
+  start_step({});
+}
+
+void StepSequencer::send_report(wire::Report report) {
+  wire::Message message;
+  report.set_round(start_.round());
+  *(state_ == State::kLookingUp ? message.mutable_lookup_report() : message.mutable_report()) = std::move(report);
+  links_.send_message(links_.get_decision_links().parent.value(), history_.get_step_index(), std::move(message));
+  state_ = State::kAwaitingStart;
+}
+
+void StepSequencer::decide_step(const wire::Report& report) {
   wire::Start start;
-  if (is_sync) {
-    const wire::TileCheckpoint checkpoint = std::exchange(checkpoint_, {});
-    history_.add_results(*step_, checkpoint.finished_tiles(), checkpoint.entries());
-    history_.set_root_epoch(get_token().epoch);
-  } else {
-    history_.add_decision(history_.get_step_index(), encode_entries(history_.get_entries()).SerializeAsString());
-    *start.mutable_summary() = summarize_step(report.statistics());
-    actions_.emplace_back(RecordStatistics{start.summary(), {report.statistics().begin(), report.statistics().end()}});
-  }
-  *start.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
-  *start.mutable_retained_groups() = report.retained_groups();
+  *start.mutable_summary() = summarize_step(report.statistics());
+  if (lookup_) lookup_->write_summary(*start.mutable_summary());
+  history_.add_decision(history_.get_step_index(), encode_entries(history_.get_entries()).SerializeAsString());
+  actions_.emplace_back(RecordStatistics{start.summary(), {report.statistics().begin(), report.statistics().end()}});
   start_step(std::move(start));
 }
 

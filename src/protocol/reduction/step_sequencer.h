@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/core/job_history.h"
+#include "protocol/reduction/step_lookup.h"
 #include "protocol/reduction/tile_reducer.h"
 
 namespace exactsplit {
@@ -13,7 +14,8 @@ namespace exactsplit {
 // Runs a job's steps on one member for one epoch, in rounds over the decision tree:
 //   1. Sync goes down, and Reports bring every decision and finished tile that any member holds to the root. A new
 //      root adds the tiles of the last checkpoint.
-//   2. Start goes down with the decisions that each child lacks, and the members reduce the unfinished tiles.
+//   2. Start goes down with the decisions that each child lacks. If tiles have parts, StepLookup's rounds follow, each
+//      with Reports and another Start. Then the members reduce the unfinished tiles.
 //   3. Reports bring the winners up. The root decides when they cover every tile, and continues at 2.
 // Not thread-safe.
 class StepSequencer {
@@ -26,6 +28,7 @@ class StepSequencer {
   void handle_message(ReceivedMessage received);
   void handle_step_prepared(StepToken token, PreparedStep step);
   void handle_tile_checkpoint(StepToken token, wire::TileCheckpoint checkpoint);
+  void handle_lookup_result(StepToken token, const TilesLookedUp& result);
   void handle_task_result(StepToken token, TaskResult result);
   void advance_time(Seconds elapsed);
   // Copies the subtree's results since the last call to the parent, so that the root holds every finished tile, and can
@@ -40,7 +43,7 @@ class StepSequencer {
   [[nodiscard]] const StepLayout& get_layout() const { return step_->layout; }
 
  private:
-  enum class State { kSynchronizing, kAwaitingStart, kRunning, kComplete };
+  enum class State { kSynchronizing, kAwaitingStart, kStarting, kLookingUp, kRunning, kComplete };
 
   [[nodiscard]] StepToken get_token() const { return {links_.get_plan().get_epoch(), history_.get_step_index()}; }
   void handle_report(Slot child, wire::Message message);
@@ -53,9 +56,14 @@ class StepSequencer {
   // requests it otherwise.
   bool load_checkpoint();
   void start_step(wire::Start start);
+  void begin_round();
+  void finish_lookup_round();
   void start_reduction();
   void add_to_backup(const RangeSet& tiles, const ResultEntries& entries);
   void finish_round();
+  void send_report(wire::Report report);
+  // Only for the root. `report` has the statistics of all members.
+  void decide_step(const wire::Report& report);
   void merge_child_results();
   wire::Report merge_child_reports();
 
@@ -70,6 +78,11 @@ class StepSequencer {
   std::optional<StepToken> requested_step_;
   std::optional<PreparedStep> step_;
   wire::Start start_;
+  std::optional<uint32_t> started_step_index_;  // Of start_.
+  std::optional<StepLookup> lookup_;            // Of step_, from its first lookup round.
+  Seconds lookup_seconds_ = 0;                  // Since that round.
+  std::optional<wire::Start> delayed_start_;    // Of the root's next lookup round, which waits for another job.
+  Seconds delayed_start_time_ = 0;              // As a value of lookup_seconds_.
   RangeSet required_tiles_;
   RangeSet backup_tiles_;
   std::set<uint64_t> backup_keys_;  // Of all entries of backup_tiles_.

@@ -11,7 +11,8 @@ namespace {
 Channel select_channel(const wire::Message& message, size_t header_size, bool is_urgent) {
   constexpr size_t kMaxControlHeaderSize = size_t{32} << 10;
   const bool is_short_round_message =
-      (message.has_start() || message.has_report()) && header_size <= kMaxControlHeaderSize;
+      (message.has_start() || message.has_report() || message.has_lookup_report() || message.has_next_round()) &&
+      header_size <= kMaxControlHeaderSize;
   if (!is_bulk_message(message) || is_short_round_message) return Channel::kControl;
   return is_urgent ? Channel::kSmallJobs : Channel::kBulk;
 }

@@ -30,6 +30,8 @@ void RunReport::record_statistics(const wire::StepSummary& summary,
   last_summary_ = summary;
   Phase& phase = phases_.back();
   phase.median_task_seconds += summary.median_task_seconds();
+  phase.part_count += summary.part_count();
+  phase.cached_part_count += summary.cached_part_count();
   phase.max_task_seconds += summary.max_task_seconds();
   for (int index = 0; index < std::ssize(kActivityNames); ++index) {
     phase.mean_seconds[index] += summary.mean_seconds().at(index);
@@ -53,7 +55,11 @@ void RunReport::adopt_earlier_history(ByteView bytes) {
 
 nlohmann::json RunReport::build_document(double total_seconds) const {
   nlohmann::json phases = nlohmann::json::array();
+  uint64_t part_count = 0;
+  uint64_t cached_part_count = 0;
   for (auto phase = phases_.begin(); phase != phases_.end(); ++phase) {
+    part_count += phase->part_count;
+    cached_part_count += phase->cached_part_count;
     const double end_seconds = phase + 1 == phases_.end() ? get_seconds() : phase[1].begin_seconds;
     nlohmann::json activities = nlohmann::json::object();
     for (size_t index = 0; index < kActivityNames.size(); ++index) {
@@ -65,6 +71,8 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
                       {"seconds", end_seconds - phase->begin_seconds},
                       {"median_task_seconds", phase->median_task_seconds},
                       {"max_task_seconds", phase->max_task_seconds},
+                      {"histograms", phase->part_count},
+                      {"reused_histograms", phase->cached_part_count},
                       {"activities", activities}});
   }
   std::map<std::string, uint64_t> row_counts;
@@ -114,6 +122,8 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
           {"block_bytes_written", std::max(block_bytes_written, last_summary_.block_bytes_written())},
           {"block_bytes_sent", std::max(block_bytes_sent, last_summary_.block_bytes_sent())},
           {"peak_memory_bytes", std::max(peak_memory_bytes, last_summary_.peak_memory_bytes())},
+          {"histograms", part_count},
+          {"reused_histograms", cached_part_count},
           {"phases", phases},
           {"plans", plans_},
           {"workers", workers}};

@@ -40,9 +40,11 @@ class RunReport {
     double max_task_seconds = 0;
     std::array<double, kActivityNames.size()> mean_seconds{};
     std::array<double, kActivityNames.size()> max_seconds{};
+    uint64_t part_count = 0;
+    uint64_t cached_part_count = 0;
 
     NLOHMANN_DEFINE_TYPE_INTRUSIVE(Phase, name, begin_seconds, median_task_seconds, max_task_seconds, mean_seconds,
-                                   max_seconds)
+                                   max_seconds, part_count, cached_part_count)
   };
 
   [[nodiscard]] double get_seconds() const { return initial_seconds_ + stopwatch_.get_seconds(); }

@@ -237,6 +237,27 @@ void StepExecutor::reserve_large_tiles(const StepLayout& layout) {
   large_tile_charge_ = context_->cache->try_reserve(size_bytes);
 }
 
+void StepExecutor::start_action(LookUpTiles action) {
+  const StepToken token = action.token;
+  submit_task(Activity::kFinalize, token, {}, {}, [this, generation = generation_.load(), action = std::move(action)] {
+    // First, so that the lookup finds all that the other job has finished by then.
+    const bool awaits_other_job = step_->awaits_other_job(action.tasks);
+    TilesLookedUp result{std::vector<TileLookup>(action.tasks.size()), awaits_other_job};
+    context_->task_runner->run_parallel(action.tasks.size(), [&](size_t index) {
+      if (generation != generation_) return;
+      const TileTask& task = action.tasks[index];
+      take_task_times();
+      result.tiles[index] = step_->look_up_tile(task, action.owned_tiles.contains(task.tile_index));
+      result.tiles[index].tile_index = task.tile_index;
+      if (!result.tiles[index].entries.empty()) record_task_times();
+    });
+    std::erase_if(result.tiles, [](const TileLookup& tile) { return tile.parts.empty(); });
+    callbacks_.post_reply([token = action.token, result = std::move(result)](Participant& participant) {
+      participant.handle_lookup_result(token, result);
+    });
+  });
+}
+
 void StepExecutor::start_action(AnnounceTiles action) {
   announcement_ = std::make_shared<const AnnounceTiles>(std::move(action));
   next_planned_task_index_ = 0;

@@ -33,6 +33,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   void start_action(const BeginEpoch& action);
   void start_action(CancelTasks /*action*/) { cancel_tasks(); }
   void start_action(PrepareStep action);
+  void start_action(LookUpTiles action);
   void start_action(AnnounceTiles action);
   void start_action(ComputeTile action);
   void start_action(MergeTile action);

@@ -58,6 +58,8 @@ class RecordingClient:
         self.addresses = addresses
         self.history = history
         self.timeout = timeout
+        self.case_names = set()
+        self.recounts_repeated_cases = True  # Earlier releases refuse the parameter.
         self.output_paths = {}  # Of `apply` jobs, by request id.
         token = json.loads(credentials_path.read_text().splitlines()[0])["token"]
         self.headers = {"Authorization": f"Bearer {token}"}
@@ -114,11 +116,15 @@ class RecordingClient:
         assert response["status"] == 200, response
         return case.replace_input(inventory=response["document"]["digest"])
 
-    def create_job(self, case, worker_count=0):
+    def create_job(self, case, worker_count=0, reuses_histograms=False):
+        """A repeated case counts its rows again unless `reuses_histograms`, so that faults meet its passes."""
         request_id = str(uuid.uuid4())
         submission = {"job": case.job, "request_id": request_id, "worker_count": worker_count}
         if case.parameters:
             submission["parameters"] = case.parameters
+        if self.recounts_repeated_cases and case.name in self.case_names and not reuses_histograms:
+            submission["parameters"] = {"reuse_histograms": False} | (case.parameters or {})
+        self.case_names.add(case.name)
         if case.output_directory:
             self.output_paths[request_id] = f"{case.output_directory}/{request_id}"
             submission |= {"kind": "apply", "parameters": case.parameters | {"output": self.output_paths[request_id]}}

@@ -69,7 +69,9 @@ class LoadGenerator(contextlib.AbstractContextManager):
 
     def run_job(self, generator, cases, max_worker_count):
         """Returns the last response with the job's status, or {} if the submission is refused."""
-        job = self.client.create_job(generator.choice(cases), generator.randint(0, max_worker_count))
+        job = self.client.create_job(
+            generator.choice(cases), generator.randint(0, max_worker_count), reuses_histograms=len(self.jobs) % 4 == 0
+        )
         self.client.submit_job(job)
         if not job.job_id:
             return {}

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <future>
 #include <ranges>
+#include <set>
 
 namespace exactsplit {
 
@@ -37,9 +38,6 @@ void ProgramDriver::restart_worker(uint32_t worker_index) {
   for (const ResultEntries& decision : decisions_) {
     programs_[worker_index]->create_step();
     programs_[worker_index]->apply_decision(decision);
-  }
-  for (std::set<uint32_t>& groups : stateful_groups_) {
-    std::erase_if(groups, [&](uint32_t group) { return group % options_.worker_count == worker_index; });
   }
 }
 
@@ -77,13 +75,26 @@ ResultEntries ProgramDriver::merge_results(const Step& step, std::span<const Til
   return decision;
 }
 
+TileTask ProgramDriver::look_up_tile(const Steps& steps, uint32_t tile_index, const TileLayout& tile,
+                                     std::vector<TileResult>& results) {
+  TileTask task{tile_index};
+  for (uint32_t index = 0; index < steps.size() && tile.part_count > 0; ++index) {
+    TileLookup lookup = steps[index]->look_up_tile({tile_index}, index == tile.group_index % options_.worker_count);
+    task.cached_parts.insert(lookup.parts);
+    results.push_back({std::move(lookup.entries)});
+  }
+  const size_t cached_count = task.cached_parts.count_below(tile.part_count);
+  missing_part_count_ += tile.part_count - cached_count;
+  stateful_tile_count_ += task.cached_parts.count_below(SIZE_MAX) > cached_count ? 1 : 0;
+  return task;
+}
+
 std::vector<TileResult> ProgramDriver::run_tiles(const Steps& steps, const StepLayout& layout) {
   std::vector<TileTask> tasks;
   std::vector<bool> is_repeated;
-  const std::set<uint32_t> stateful_groups = stateful_groups_.empty() ? std::set<uint32_t>() : stateful_groups_.back();
+  std::vector<TileResult> cached_results;
   for (uint32_t index = 0; index < layout.tiles.size(); ++index) {
-    tasks.push_back({index, stateful_groups.contains(layout.tiles[index].group_index)});
-    stateful_tile_count_ += tasks.back().owner_has_state ? 1 : 0;
+    tasks.push_back(look_up_tile(steps, index, layout.tiles[index], cached_results));
     is_repeated.push_back(draw_event(options_.repeat_probability));
   }
   std::vector<TileResult> first_results(tasks.size());
@@ -92,13 +103,17 @@ std::vector<TileResult> ProgramDriver::run_tiles(const Steps& steps, const StepL
   const auto run_remaining_tiles = [&] {
     for (uint32_t index = next_index++; index < tasks.size(); index = next_index++) {
       const uint32_t group_index = layout.tiles[index].group_index;
-      first_results[index] = run_tile(steps, tasks[index], group_index);
-      results[index] = is_repeated[index] ? run_tile(steps, {index, false}, group_index) : first_results[index];
+      const uint32_t part_count = layout.tiles[index].part_count;
+      if (part_count == 0 || tasks[index].cached_parts.count_below(part_count) < part_count)
+        first_results[index] = run_tile(steps, tasks[index], group_index);
+      results[index] = is_repeated[index] ? run_tile(steps, {index}, group_index) : first_results[index];
     }
   };
   std::vector<std::future<void>> threads(options_.thread_count);
   for (auto& thread : threads) thread = std::async(std::launch::async, run_remaining_tiles);
   for (auto& thread : threads) thread.get();
+  for (std::vector<TileResult>* list : {&first_results, &results})
+    list->insert(list->end(), cached_results.begin(), cached_results.end());
   // A repeated tile may omit candidates that other tiles have beaten meanwhile.
   const ResultEntries decision = merge_results(*steps[0], results);
   EXPECT_EQ(merge_results(*steps[0], first_results), decision) << layout.phase;
@@ -121,11 +136,6 @@ bool ProgramDriver::run_step() {
   const std::vector<TileResult> results = run_tiles(steps, layout);
 
   const ResultEntries& decision = decisions_.emplace_back(merge_results(*steps[0], results));
-  std::set<uint32_t>& stateful_groups = stateful_groups_.emplace_back();
-  for (const TileLayout& tile : layout.tiles) stateful_groups.insert(tile.group_index);
-  for (size_t index = results.size(); index-- > 0;) {
-    if (!results[index].retained_state) stateful_groups.erase(layout.tiles[index].group_index);
-  }
   steps.clear();
   for (const auto& program : programs_) program->apply_decision(decision);
   return true;

@@ -4,7 +4,6 @@
 #include <functional>
 #include <memory>
 #include <random>
-#include <set>
 #include <vector>
 
 #include "step/step.h"
@@ -21,7 +20,7 @@ struct DriverOptions {
   uint64_t seed = 1;
   double reshard_probability = 0;  // Before each step: cut and assign the shards again.
   double restart_probability = 0;  // Before each step, for each worker: replace it by one that replays the decisions.
-  double repeat_probability = 0;   // For each tile: run it again without owner state and expect the same entries.
+  double repeat_probability = 0;   // For each tile: run it again without cached parts and expect the same entries.
   uint32_t doubling_count = 0;     // Each partial is merged with itself, so every row counts 2^doubling_count times.
 };
 
@@ -39,8 +38,11 @@ class ProgramDriver {
   [[nodiscard]] JobProgram& get_program(uint32_t worker_index) { return *programs_.at(worker_index); }
   // Returns the layouts of the steps that have run.
   [[nodiscard]] const std::vector<StepLayout>& get_layouts() const { return layouts_; }
-  // Returns the number of tiles that have run with owner_has_state.
+  [[nodiscard]] const std::vector<ResultEntries>& get_decisions() const { return decisions_; }
+  // Returns the number of tiles whose owner has offered a parent.
   [[nodiscard]] uint64_t get_stateful_tile_count() const { return stateful_tile_count_; }
+  // Returns the number of the tiles' parts that no worker had cached.
+  [[nodiscard]] uint64_t get_missing_part_count() const { return missing_part_count_; }
 
  private:
   using Steps = std::vector<std::unique_ptr<Step>>;
@@ -49,6 +51,9 @@ class ProgramDriver {
   void assign_shards();
   void restart_worker(uint32_t worker_index);
   [[nodiscard]] TileResult run_tile(const Steps& steps, const TileTask& task, uint32_t group_index) const;
+  // Appends what the workers have cached to `results`.
+  TileTask look_up_tile(const Steps& steps, uint32_t tile_index, const TileLayout& tile,
+                        std::vector<TileResult>& results);
   static ResultEntries merge_results(const Step& step, std::span<const TileResult> results);
   std::vector<TileResult> run_tiles(const Steps& steps, const StepLayout& layout);
 
@@ -57,11 +62,11 @@ class ProgramDriver {
   DriverOptions options_;
   std::mt19937_64 random_;
   std::vector<std::unique_ptr<JobProgram>> programs_;
-  std::vector<std::vector<RowRange>> shards_;        // By worker.
-  std::vector<std::set<uint32_t>> stateful_groups_;  // By step.
+  std::vector<std::vector<RowRange>> shards_;  // By worker.
   std::vector<ResultEntries> decisions_;
   std::vector<StepLayout> layouts_;
   uint64_t stateful_tile_count_ = 0;
+  uint64_t missing_part_count_ = 0;
 };
 
 }  // namespace exactsplit

@@ -13,8 +13,8 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
       job_caches_(options.driver.worker_count),
       job_blocks_(options.driver.worker_count),
       datasets_(options.driver.worker_count) {
-  const CacheOptions cache_options{options.cache_bytes, options.disk_bytes, directory_.get_path() / "cache"};
-  while (caches_.size() < options.driver.worker_count) caches_.push_back(std::make_unique<Cache>(cache_options));
+  caches_.resize(options.driver.worker_count);
+  for (uint32_t index = 0; index < caches_.size(); ++index) clear_cache(index);
 }
 
 ProgramDriver& SimulatedCluster::start_job(const nlohmann::json& job_document, const std::string& kind,
@@ -23,7 +23,7 @@ ProgramDriver& SimulatedCluster::start_job(const nlohmann::json& job_document, c
   const auto job = std::make_shared<Job>(parse_job(job_document));
   const auto inventory = std::make_shared<Inventory>(build_inventory(job->input, {}, task_runner_));
   JobContext context{
-      .job_id = "job",
+      .job_id = fmt::format("job{}", ++job_count_),
       .kind = kind,
       .parameters = parameters,
       .job = job,
@@ -55,6 +55,15 @@ std::unique_ptr<JobProgram> SimulatedCluster::create_worker_program(JobContext c
       std::make_unique<Dataset>(inventory, *context.job, InputStorage(), *context.cache, task_runner_);
   context.dataset = datasets_[worker_index].get();
   return create_program(context);
+}
+
+void SimulatedCluster::clear_cache(uint32_t worker_index) {
+  driver_.reset();
+  datasets_[worker_index].reset();
+  job_blocks_[worker_index].reset();
+  job_caches_[worker_index].reset();
+  caches_[worker_index] =
+      std::make_unique<Cache>(CacheOptions{options_.cache_bytes, options_.disk_bytes, directory_.get_path() / "cache"});
 }
 
 std::string SimulatedCluster::write_input(const std::string& name, ByteView content) {

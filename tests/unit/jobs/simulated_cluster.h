@@ -36,6 +36,9 @@ class SimulatedCluster {
     return start_job(job_document, kind).run_to_completion();
   }
 
+  // Ends the previous job, and replaces the worker by a new one.
+  void clear_cache(uint32_t worker_index);
+
   // Writes a file in the cluster's temporary directory and returns its path.
   std::string write_input(const std::string& name, ByteView content);
 
@@ -58,6 +61,7 @@ class SimulatedCluster {
   std::vector<std::unique_ptr<JobBlocks>> job_blocks_;
   std::vector<std::unique_ptr<Dataset>> datasets_;
   std::unique_ptr<ProgramDriver> driver_;
+  uint32_t job_count_ = 0;
 };
 
 // Returns a job on synthetic rows with two treatments, a tree of depth 4, a leaf cutoff and a global cutoff.
