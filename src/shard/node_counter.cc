@@ -24,6 +24,8 @@ constexpr uint32_t kMaxNarrowPlaneCount = 8;
 // A builder's requests for its next shards may have replies of up to this share of the cache.
 constexpr uint64_t kPrefetchCacheDivisor = 32;
 constexpr uint64_t kAnchorBitCount = 16;
+// Of whole shards, for each thread. With one, threads waited for a third of a level (journal/prepared-pass.md).
+constexpr uint64_t kMaxReadAheadColumnCount = 4;
 
 // The class and the node of each row of a shard, from which segments are built.
 class RowKeys {
@@ -168,17 +170,17 @@ class NodeCounter::Builder final : public PartialBuilder {
                                                          get_max_counter_bytes(owner.source_.get_context()),
                                                          choose_code(owner.source_.get_context()))) {}
 
-  void announce_shards(std::span<const RowRange> shards) override { unrequested_shards_ = shards; }
+  void announce_shards(std::span<const RowRange> shards) override {
+    unrequested_shards_ = shards;
+    later_shards_ = shards;
+  }
 
   std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) override {
     prefetch_row_state(shard);
     block_fetcher_.request_blocks(shard, next_shard);
     const BinSource& source = owner_.source_;
     const bool is_last = next_shard.empty();
-    if (first_shard_.empty()) first_shard_ = shard;
-    for (const ManifestColumn* column : is_last ? next_columns_ : columns_) {
-      source.prefetch_column(is_last ? first_shard_ : next_shard, *column);
-    }
+    prefetch_blocks(shard, next_shard);
     const std::shared_ptr<const RowSegments> segments = owner_.get_segments(shard, nodes_);
     block_fetcher_.receive_blocks();
     if (!is_last) owner_.amounts_.prefetch_amounts(next_shard);
@@ -187,7 +189,6 @@ class NodeCounter::Builder final : public PartialBuilder {
     std::optional<Bytes> partial;
     const auto count_columns = [&](std::span<const BinConsumer> observers) {
       partial = accumulator_->add_shard(*segments, is_last, [&](size_t index, const ColumnConsumer& consumer) {
-        if (index + 1 < columns_.size()) source.prefetch_column(shard, *columns_[index + 1]);
         source.read_selected_bins(shard, *columns_[index], segments->get_selection(), nodes_.reuse, consumer,
                                   observers.empty() ? BinConsumer() : observers[index]);
       });
@@ -204,6 +205,31 @@ class NodeCounter::Builder final : public PartialBuilder {
   std::optional<Bytes> flush() override { return append_sums(accumulator_->flush()); }
 
  private:
+  // Returns the number of shards whose blocks are read while one is counted.
+  [[nodiscard]] size_t choose_read_ahead_count() const {
+    const ClusterShape& cluster = owner_.source_.get_context().cluster;
+    const uint64_t column_count =
+        std::min(kMaxReadAheadColumnCount, cluster.cache_bytes / kPrefetchCacheDivisor / cluster.thread_count /
+                                               (cluster.shard_rows * sizeof(uint16_t)));
+    return std::max<size_t>(1, column_count / columns_.size());
+  }
+
+  // Other threads may take some of the announced shards.
+  void prefetch_blocks(RowRange shard, RowRange next_shard) {
+    const auto prefetch_columns = [&](RowRange rows, ColumnSpan columns) {
+      for (const ManifestColumn* column : columns) owner_.source_.prefetch_column(rows, *column);
+    };
+    const size_t index = std::ranges::find(later_shards_, shard) - later_shards_.begin();
+    if (index >= prefetched_count_) prefetch_columns(shard, columns_);
+    if (first_shard_.empty()) first_shard_ = shard;
+    if (next_shard.empty()) return prefetch_columns(first_shard_, next_columns_);
+    const size_t next_index = std::ranges::find(later_shards_, next_shard) - later_shards_.begin();
+    later_shards_ = later_shards_.subspan(next_index);
+    prefetched_count_ -= std::min(prefetched_count_, next_index);
+    for (; prefetched_count_ < std::min(later_shards_.size(), choose_read_ahead_count()); ++prefetched_count_)
+      prefetch_columns(later_shards_[prefetched_count_], columns_);
+  }
+
   // The shards' members then work at the same time, and while this thread counts.
   void prefetch_row_state(RowRange shard) {
     const JobContext& context = owner_.source_.get_context();
@@ -237,6 +263,8 @@ class NodeCounter::Builder final : public PartialBuilder {
   std::vector<uint64_t> sums_;  // Of the shards that accumulator_ holds.
   std::deque<RowRange> requested_shards_;
   std::span<const RowRange> unrequested_shards_;
+  std::span<const RowRange> later_shards_;  // The announced ones from the next on.
+  size_t prefetched_count_ = 0;             // Of later_shards_.
   BlockFetcher block_fetcher_;
   std::unique_ptr<TileAccumulator> accumulator_;
 };
