@@ -1,5 +1,7 @@
 #include "counting/summed_rows.h"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -7,6 +9,7 @@
 #include <utility>
 
 #include "common/error.h"
+#include "counting/pending_prefetch.h"
 
 namespace exactsplit {
 namespace {
@@ -152,8 +155,14 @@ size_t SummedRows::copy_bins(std::span<const uint16_t> bins, size_t first_positi
   const std::span<const uint32_t> list_indices = std::span(list_indices_).subspan(first_index);
   if (positions_.empty()) {
     const size_t count = std::min(bins.size(), list_indices.size());
-#pragma GCC unroll 4
-    for (size_t index = 0; index < count; ++index) listed_bins[list_indices[index]] = bins[index];
+    constexpr size_t kGroupSize = kCacheLineSize / sizeof(uint32_t);
+    size_t index = 0;
+    for (; index + kGroupSize <= count; index += kGroupSize) {
+      hwy::Prefetch(list_indices.data() + std::min(index + kChunkRowCount, list_indices.size()));
+#pragma GCC unroll 16
+      for (size_t lane = index; lane < index + kGroupSize; ++lane) listed_bins[list_indices[lane]] = bins[lane];
+    }
+    for (; index < count; ++index) listed_bins[list_indices[index]] = bins[index];
     return count;
   }
   const std::span<const uint32_t> positions = std::span(positions_).subspan(first_index);

@@ -15,16 +15,17 @@ constexpr uint32_t kMaxBoundaryCount = 4096;
 // Covers the roundings of a sum of 2^16 residuals, relative to the sum of |w y|.
 constexpr double kResidualMargin = 0x1p-34;
 
-struct RowSet {
-  uint64_t row_count = 0;
-  TreatmentSums sums;
-};
-
-// `residuals` bound S - `center` W in all sets between `inner` and `outer`.
-TreatmentBox create_range_box(const RowSet& inner, const RowSet& outer, double center, RealBounds residuals) {
-  TreatmentBox box = create_point_box(inner.row_count, inner.sums);
-  box.row_count.upper = static_cast<double>(static_cast<int64_t>(outer.row_count));
-  box.weight.upper = static_cast<double>(static_cast<int64_t>(outer.sums.weight));
+// `residuals` bound S - `center` W in all sets between the inner one and the outer one. `get_inner_sum` takes a member
+// of TreatmentSums, because the loads that copy such a structure would wait for its narrower stores.
+template <typename SumGetter>
+TreatmentBox create_range_box(uint64_t inner_row_count, const SumGetter& get_inner_sum, uint64_t outer_row_count,
+                              Int128 outer_weight, double center, RealBounds residuals) {
+  const auto convert_count = [](auto count) { return static_cast<double>(static_cast<int64_t>(count)); };
+  TreatmentBox box{.row_count = {convert_count(inner_row_count), convert_count(outer_row_count)},
+                   .weight = {convert_count(get_inner_sum(&TreatmentSums::weight)), convert_count(outer_weight)},
+                   .squared_weight = convert_to_double(get_inner_sum(&TreatmentSums::squared_weight)),
+                   .cross_product = convert_to_double(get_inner_sum(&TreatmentSums::cross_product)),
+                   .squared_amount = convert_to_double(get_inner_sum(&TreatmentSums::squared_amount))};
   // A set without rows has no mean.
   const double lower = residuals.lower / std::max(1.0, residuals.lower < 0 ? box.weight.lower : box.weight.upper);
   const double upper = residuals.upper / std::max(1.0, residuals.upper > 0 ? box.weight.lower : box.weight.upper);
@@ -102,31 +103,30 @@ void PrefixBlocks::bound_children(Range blocks, bool missing_goes_left, std::spa
   for (uint32_t treatment = 0; treatment < left.size(); ++treatment) {
     const std::span<const Boundary> boundaries = get_boundaries(treatment);
     const double center = node_means_[treatment];
-    const RowSet missing = missing_goes_left
-                               ? RowSet{count_treatment_rows(missing_.counts, treatment), missing_.sums[treatment]}
-                               : RowSet{};
-    const auto get_left = [&](size_t block) {
-      RowSet rows = missing;
-      rows.row_count += boundaries[block].negative_count + boundaries[block].positive_count;
-      rows.sums += boundaries[block].sums;
-      return rows;
-    };
-    const auto get_right = [&](const RowSet& rows) {
-      return RowSet{count_treatment_rows(node_.counts, treatment) - rows.row_count, node_.sums[treatment] - rows.sums};
-    };
+    static constexpr TreatmentSums kEmptySums;
+    const TreatmentSums& missing = missing_goes_left ? missing_.sums[treatment] : kEmptySums;
+    const uint64_t missing_count = missing_goes_left ? count_treatment_rows(missing_.counts, treatment) : 0;
     RealBounds residuals = boundaries[blocks.begin].residuals;
     for (const Boundary& boundary : boundaries.subspan(blocks.begin, blocks.size()))
       residuals = {std::min(residuals.lower, boundary.residuals.lower),
                    std::max(residuals.upper, boundary.residuals.upper)};
-    const double offset = compute_residual(missing.sums, center);
+    const double offset = compute_residual(missing, center);
     const double error = residual_errors_[treatment];
     residuals = {residuals.lower + offset - error, residuals.upper + offset + error};
-    const RowSet first = get_left(blocks.begin);
-    const RowSet last = get_left(blocks.end);
-    left[treatment] = create_range_box(first, last, center, residuals);
+    const Boundary& first = boundaries[blocks.begin];
+    const Boundary& last = boundaries[blocks.end];
+    const uint64_t first_count = missing_count + first.negative_count + first.positive_count;
+    const uint64_t last_count = missing_count + last.negative_count + last.positive_count;
+    const auto get_left_sum = [&](auto member) { return missing.*member + first.sums.*member; };
+    left[treatment] =
+        create_range_box(first_count, get_left_sum, last_count, missing.weight + last.sums.weight, center, residuals);
+    const TreatmentSums& whole = node_.sums[treatment];
+    const uint64_t row_count = count_treatment_rows(node_.counts, treatment);
+    const auto get_right_sum = [&](auto member) { return whole.*member - missing.*member - last.sums.*member; };
     // The node's residual is 0, within the error.
-    right[treatment] =
-        create_range_box(get_right(last), get_right(first), center, {-residuals.upper, -residuals.lower});
+    right[treatment] = create_range_box(row_count - last_count, get_right_sum, row_count - first_count,
+                                        whole.weight - get_left_sum(&TreatmentSums::weight), center,
+                                        {-residuals.upper, -residuals.lower});
   }
 }
 
