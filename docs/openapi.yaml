@@ -557,6 +557,8 @@ components:
         epoch: {type: integer}
         worker_count: {type: integer}
         row_count: {type: integer}
+        queue_position: {type: integer, description: "From 1 while the job waits for busy workers, or else 0"}
+        seconds_left: {type: number, description: "An estimate of the time until the job ends, or 0"}
     Outcome:
       type: object
       required: [format, state, result_digest, error, details, job, inventory, release, report, completion_time_ms]

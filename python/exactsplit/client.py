@@ -203,9 +203,15 @@ class Client(Commands):
         return self._request_status(_get_job_path(job_id, "/cancel"), {})
 
     def list_jobs(self, limit: int = 100) -> pd.DataFrame:
-        """Returns one row for each job, newest first, with the JobStatus members but `progress` and `store_error`."""
+        """Returns one row for each job, newest first, with the JobStatus members but `progress` and `store_error`.
+
+        The columns `queue_position` and `seconds_left` are those of `progress`, or 0.
+        """
         statuses = self._transport.request_json(f"/v1/jobs?limit={limit:d}")["jobs"]
-        return pd.DataFrame(statuses, columns=STATUS_KEYS).drop(columns=["progress", "store_error"])
+        table = pd.DataFrame(statuses, columns=STATUS_KEYS).drop(columns=["progress", "store_error"])
+        for key in "queue_position", "seconds_left":
+            table[key] = [status.get("progress", {}).get(key, 0) for status in statuses]
+        return table
 
     def discover_workers(self) -> list[str]:
         """Returns the addresses of the live workers, and keeps them as alternatives for later requests."""
@@ -292,6 +298,7 @@ class Client(Commands):
     def _wait_for_outcome(self, job_id: str) -> JobStatus:
         path = _get_job_path(job_id, f"?wait_ms={LONG_POLL_MILLISECONDS}")
         max_position: list[float] = []
+        queue_position = 0
         progress_time = access_time = time.monotonic()
         while (status := self._request_status(path)).completion_time_ms is None:
             progress = status.progress or {}
@@ -301,6 +308,9 @@ class Client(Commands):
                 raise UnavailableError(
                     f"job {job_id} has been denied access for {ACCESS_DENIED_TIMEOUT} s: {progress['detail']}"
                 )
+            if 0 < progress.get("queue_position", 0) < queue_position:
+                progress_time = time.monotonic()
+            queue_position = progress.get("queue_position", 0)
             position = [progress.get(key, 0) for key in POSITION_KEYS]
             if position > max_position:
                 max_position, progress_time = position, time.monotonic()

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <condition_variable>
 #include <future>
 #include <mutex>
 #include <unordered_map>
@@ -23,20 +22,8 @@ namespace {
 constexpr uint64_t kEntryOverheadBytes = 384;
 // Each thread has one S3 request in flight.
 constexpr size_t kBackgroundThreadCount = 64;
-constexpr uint64_t kMaxIgnoredOvercommitBytes = kMebibyte;
-// A blocked read or a slow client can hold overcommitted memory indefinitely.
-constexpr std::chrono::seconds kRevocationTimeout{10};
-
-using Clock = std::chrono::steady_clock;
-constexpr Clock::time_point kNoDeadline = Clock::time_point::max();
-
-// The part of a state that other jobs may have been admitted for.
-struct Overcommitment {
-  void revoke_memory(Clock::time_point now) { deadline = std::min(deadline, now + kRevocationTimeout); }
-
-  uint64_t size_bytes = 0;
-  Clock::time_point deadline = kNoDeadline;  // Revoked memory that is not freed by then is overdue.
-};
+// The slack in the process's memory covers such a state.
+constexpr uint64_t kMaxUndeniableStateBytes = kMebibyte;
 
 // The sum of the calling thread's results of reserve_input_memory.
 thread_local uint64_t held_input_bytes = 0;
@@ -83,69 +70,15 @@ struct Cache::Implementation {
     promise.set_value(std::move(object));
   }
 
-  // The last eighth remains for partial sums.
-  [[nodiscard]] uint64_t get_state_capacity() const { return memory_bytes / 8 * 7; }
-
-  // Returns the capacity for a guaranteed state of `size_bytes`. A job that waits for revoked memory leaves room for
-  // small ones.
-  [[nodiscard]] uint64_t get_guaranteed_capacity(uint64_t size_bytes) const {
-    const uint64_t small_state_bytes = memory_bytes / 16;
-    return get_state_capacity() + (size_bytes <= small_state_bytes ? small_state_bytes : 0);
-  }
-
-  // These three require state_mutex.
-  [[nodiscard]] bool has_room_for_state(uint64_t size_bytes) const {
-    return total_state_bytes + size_bytes <= get_state_capacity();
-  }
-
-  [[nodiscard]] bool is_revoked(uint64_t job_number) const {
-    const auto entry = overcommitments.find(job_number);
-    return entry != overcommitments.end() && entry->second.deadline != kNoDeadline;
-  }
-
-  [[nodiscard]] uint64_t sum_bytes_due_by(Clock::time_point time) const {
-    uint64_t size_bytes = 0;
-    for (const auto& [number, overcommitment] : overcommitments) {
-      if (overcommitment.deadline <= time) size_bytes += overcommitment.size_bytes;
-    }
-    return size_bytes;
-  }
-
-  // Revokes overcommitted states, and waits until they are freed or all states fit in `capacity_bytes`. Returns false
-  // if that needs memory that is overdue, or once the job `job_number` is revoked itself.
-  bool wait_for_state_room(uint64_t job_number, uint64_t capacity_bytes) {
-    std::unique_lock lock(state_mutex);
-    while (!overcommitments.empty() && total_state_bytes > capacity_bytes) {
-      const Clock::time_point now = Clock::now();
-      const uint64_t missing_bytes = total_state_bytes - capacity_bytes;
-      const uint64_t overdue_bytes = sum_bytes_due_by(now);
-      if (is_revoked(job_number) ||
-          (overdue_bytes != 0 && sum_bytes_due_by(kNoDeadline) - overdue_bytes < missing_bytes))
-        return false;
-      const bool needs_revocation = sum_bytes_due_by(now + kRevocationTimeout) - overdue_bytes < missing_bytes;
-      Clock::time_point next_deadline = now + kRevocationTimeout;
-      for (auto& [number, overcommitment] : overcommitments) {
-        if (needs_revocation) overcommitment.revoke_memory(now);
-        if (overcommitment.deadline > now) next_deadline = std::min(next_deadline, overcommitment.deadline);
-      }
-      ++waiting_thread_count;
-      state_change.wait_until(lock, next_deadline);
-      --waiting_thread_count;
-    }
-    return true;
-  }
-
   const uint64_t memory_bytes;
   PagePool page_pool;
   EntryTable memory;
   DiskTier disk;
   ScratchLimiter scratch_limiter{memory_bytes / 4};
   ScratchLimiter input_limiter{memory_bytes / 2};
-  std::mutex state_mutex;
-  std::condition_variable state_change;
-  uint64_t total_state_bytes = 0;
-  std::unordered_map<uint64_t, Overcommitment> overcommitments;  // By job number. No size is 0.
-  std::atomic<size_t> waiting_thread_count = 0;
+  std::atomic<uint64_t> total_state_bytes = 0;
+  std::mutex commitment_mutex;
+  std::atomic<uint64_t> committed_bytes = 0;
   AdaptiveMutex creation_mutex;
   // The objects that are being created, by key. A failed creation yields null.
   std::unordered_map<std::string, std::shared_future<std::shared_ptr<void>>> creations;
@@ -172,6 +105,8 @@ CacheStatistics Cache::get_statistics() const {
           .eviction_count = memory.get_eviction_count() + disk.get_eviction_count()};
 }
 
+uint64_t Cache::get_committed_bytes() const { return implementation_->committed_bytes; }
+
 DiskTier& Cache::get_disk_tier() { return implementation_->disk; }
 
 void Cache::lower_entry_limit(uint64_t size_bytes) {
@@ -192,6 +127,7 @@ JobCache::~JobCache() {
   erase_entries_with_prefix({"", CacheScope::kJob});
   trim_heap(state_bytes_, cache_.memory_bytes);
   resize_state_reservation(0);
+  cache_.committed_bytes -= committed_bytes_;
   cache_.memory.finish_job(job_number_);
   cache_.disk.get_table().finish_job(job_number_);
 }
@@ -301,54 +237,38 @@ std::optional<Reservation> JobCache::try_charge_buffer(const Buffer& buffer) {
   return cache_.reserve_memory(job_number_, buffer.capacity());
 }
 
-void JobCache::resize_state_reservation(uint64_t size_bytes, uint64_t overcommitted_bytes) {
-  std::unique_lock lock(cache_.state_mutex);
-  const uint64_t previous_bytes = exchange_state_bytes(size_bytes, overcommitted_bytes);
-  lock.unlock();
-  resize_state_charge(previous_bytes, size_bytes);
-}
-
 bool JobCache::has_room_for_state(uint64_t size_bytes) const {
-  const std::lock_guard lock(cache_.state_mutex);
-  return cache_.has_room_for_state(size_bytes);
+  // The last eighth remains for partial sums.
+  return cache_.total_state_bytes + size_bytes <= cache_.memory_bytes / 8 * 7;
 }
 
-uint64_t JobCache::get_revoked_state_bytes() const {
-  const std::lock_guard lock(cache_.state_mutex);
-  if (!cache_.is_revoked(job_number_)) return 0;
-  return guaranteed_state_bytes_ + cache_.overcommitments.at(job_number_).size_bytes;
+bool JobCache::try_resize_commitment(uint64_t size_bytes) {
+  const std::lock_guard lock(cache_.commitment_mutex);
+  if (size_bytes > committed_bytes_ &&
+      cache_.committed_bytes + (size_bytes - committed_bytes_) > compute_max_committed_bytes(cache_.memory_bytes))
+    return false;
+  cache_.committed_bytes += size_bytes - committed_bytes_.exchange(size_bytes);
+  return true;
 }
 
-void JobCache::abandon_state() {
-  const std::lock_guard lock(cache_.state_mutex);
-  is_abandoned_ = true;
-  exchange_state_bytes(state_bytes_, 0);
+bool JobCache::try_commit_memory(uint64_t size_bytes, uint64_t state_bytes) {
+  const std::lock_guard lock(state_mutex_);
+  if (!try_resize_commitment(size_bytes - state_bytes + std::max(state_bytes, requested_state_bytes_))) return false;
+  fixed_bytes_ = size_bytes - state_bytes;
+  guaranteed_state_bytes_ = state_bytes;
+  return true;
 }
 
-bool JobCache::needs_revoked_memory(uint64_t size_bytes) const {
-  const std::lock_guard lock(cache_.state_mutex);
-  return cache_.total_state_bytes + size_bytes > cache_.get_guaranteed_capacity(size_bytes) &&
-         cache_.sum_bytes_due_by(Clock::now() + kRevocationTimeout) != 0;
+void JobCache::release_commitment() {
+  const std::lock_guard lock(state_mutex_);
+  fixed_bytes_ = std::min(fixed_bytes_, overhead_.file_list_bytes);
+  guaranteed_state_bytes_ = 0;
+  try_resize_commitment(fixed_bytes_ + requested_state_bytes_);
 }
 
-bool JobCache::has_waiting_reservation() const { return cache_.waiting_thread_count != 0; }
-
-uint64_t JobCache::exchange_state_bytes(uint64_t size_bytes, uint64_t overcommitted_bytes) {
+void JobCache::resize_state_reservation(uint64_t size_bytes) {
   const uint64_t previous_bytes = state_bytes_.exchange(size_bytes);
   cache_.total_state_bytes += size_bytes - previous_bytes;
-  if (is_abandoned_ && size_bytes > kMaxIgnoredOvercommitBytes) overcommitted_bytes = size_bytes;
-  if (overcommitted_bytes == 0) {
-    cache_.overcommitments.erase(job_number_);
-  } else {
-    Overcommitment& overcommitment = cache_.overcommitments[job_number_];
-    overcommitment.size_bytes = overcommitted_bytes;
-    if (is_abandoned_) overcommitment.revoke_memory(Clock::now());
-  }
-  cache_.state_change.notify_all();
-  return previous_bytes;
-}
-
-void JobCache::resize_state_charge(uint64_t previous_bytes, uint64_t size_bytes) {
   cache_.memory.resize_reservation(job_number_, previous_bytes, size_bytes);
   if (size_bytes <= previous_bytes) return;
   cache_.spill_evicted_buffers(job_number_);
@@ -367,31 +287,19 @@ void JobCache::reserve_state(uint64_t size_bytes, uint64_t max_size_bytes) {
   max_state_bytes_ = std::max(size_bytes, max_size_bytes + overhead.file_list_bytes);
   if (!can_hold_state(cache_.memory_bytes, size_bytes, overhead))
     throw create_state_refusal(max_state_bytes_, overhead);
-  const uint64_t requested_bytes =
-      std::max(size_bytes - overhead.file_list_bytes, std::min(min_state_bytes_.load(), state_limit_bytes_.load()));
-  const uint64_t excess_bytes = requested_bytes - std::min(requested_bytes, guaranteed_state_bytes_.load());
-  const bool is_overcommitted = excess_bytes > kMaxIgnoredOvercommitBytes;
-  const uint64_t charged_bytes = requested_bytes + overhead.file_list_bytes + overhead.worker_bytes;
-  std::unique_lock cache_lock(cache_.state_mutex);
-  const bool has_room = charged_bytes <= state_bytes_ || cache_.has_room_for_state(charged_bytes - state_bytes_);
-  if (requested_bytes > state_limit_bytes_ || (is_overcommitted && !has_room)) {
+  const uint64_t requested_bytes = std::max(size_bytes - overhead.file_list_bytes, min_state_bytes_.load());
+  if (!try_resize_commitment(fixed_bytes_ + std::max(guaranteed_state_bytes_, requested_bytes)) &&
+      requested_bytes > kMaxUndeniableStateBytes) {
     denied_state_bytes_ = std::max(denied_state_bytes_.load(), requested_bytes);
     throw Error(ErrorKind::kRefused,
-                fmt::format("cannot reserve a state of {} bytes: the job is admitted with {}", requested_bytes,
-                            std::min(state_limit_bytes_.load(), guaranteed_state_bytes_.load())),
+                fmt::format("cannot reserve a state of {} bytes: the job is admitted with {}, and others use the rest",
+                            requested_bytes, guaranteed_state_bytes_),
                 ErrorCause::kMemoryLimit);
   }
+  requested_state_bytes_ = requested_bytes;
   current_state_bytes_ = size_bytes;
-  const uint64_t previous_bytes = exchange_state_bytes(charged_bytes, is_overcommitted ? excess_bytes : 0);
-  cache_lock.unlock();
   lock.unlock();
-  resize_state_charge(previous_bytes, charged_bytes);
-  if (has_room || requested_bytes <= kMaxIgnoredOvercommitBytes ||
-      cache_.wait_for_state_room(job_number_, cache_.get_guaranteed_capacity(charged_bytes)))
-    return;
-  resize_state_reservation(previous_bytes);
-  throw_unavailable("cannot reserve a state of {} bytes: blocked jobs or requests still hold the worker's memory",
-                    requested_bytes);
+  resize_state_reservation(requested_bytes + overhead.file_list_bytes + overhead.worker_bytes);
 }
 
 void JobCache::check_input_memory(const InputMemoryRequest& request) {

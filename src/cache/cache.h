@@ -54,6 +54,8 @@ class Cache {
   ~Cache();
 
   [[nodiscard]] CacheStatistics get_statistics() const;
+  // Returns the sum of JobCache::get_committed_bytes.
+  [[nodiscard]] uint64_t get_committed_bytes() const;
 
   [[nodiscard]] DiskTier& get_disk_tier();
 
@@ -191,9 +193,8 @@ class JobCache {
   [[nodiscard]] std::optional<Reservation> try_charge_buffer(const Buffer& buffer);
 
   // Replaces the charge for memory that the job cannot do without. It evicts any unreferenced entry, and exceeds the
-  // capacity if that is not enough. The charge ends with the JobCache. `overcommitted_bytes` is the part that other
-  // jobs may have been admitted for.
-  void resize_state_reservation(uint64_t size_bytes, uint64_t overcommitted_bytes = 0);
+  // capacity if that is not enough. The charge ends with the JobCache.
+  void resize_state_reservation(uint64_t size_bytes);
 
   // Returns whether `size_bytes` fit beside the present states of all jobs and requests.
   [[nodiscard]] bool has_room_for_state(uint64_t size_bytes) const;
@@ -205,23 +206,16 @@ class JobCache {
   // cannot hold them. `max_size_bytes` is what the state may grow to.
   void reserve_state(uint64_t size_bytes, uint64_t max_size_bytes);
 
-  // Makes later calls of reserve_state charge at least `size_bytes`, up to the state limit. That refuses no job.
+  // Makes later calls of reserve_state charge at least `size_bytes`. That refuses no job.
   void set_min_state_bytes(uint64_t size_bytes) { min_state_bytes_ = size_bytes; }
-  // Makes reserve_state throw an error with the cause kMemoryLimit if its `size_bytes` exceed `limit_bytes`.
-  void set_state_limit(uint64_t limit_bytes) { state_limit_bytes_ = limit_bytes; }
-  // Makes a state beyond `size_bytes` overcommitted. If the states have no room, reserve_state denies overcommitted
-  // growth as it does beyond the state limit. Other growth revokes overcommitted states, and blocks until they are
-  // freed. It throws kUnavailable if it needs memory that is still held 10 s after its revocation.
-  void set_guaranteed_state_bytes(uint64_t size_bytes) { guaranteed_state_bytes_ = size_bytes; }
-  // Returns the size of this job's state if it is revoked, or else 0.
-  [[nodiscard]] uint64_t get_revoked_state_bytes() const;
-  // Revokes the whole state. Call it when the job's admission ends, because a blocked task may keep the state for
-  // longer.
-  void abandon_state();
-  // Returns whether `size_bytes` have no room while a revoked state is still allocated.
-  [[nodiscard]] bool needs_revoked_memory(uint64_t size_bytes) const;
-  // Returns whether reserve_state of any job waits for revoked memory.
-  [[nodiscard]] bool has_waiting_reservation() const;
+
+  // Promises `size_bytes` to this job, of which `state_bytes` are for reserve_state. Cached data uses them meanwhile.
+  // Returns false if all commitments would exceed compute_max_committed_bytes. A state that grows beyond `state_bytes`
+  // extends the commitment, or else reserve_state throws an error with the cause kMemoryLimit.
+  [[nodiscard]] bool try_commit_memory(uint64_t size_bytes, uint64_t state_bytes);
+  // Reduces the commitment to the present state, which a blocked task may keep for long after its job has ended.
+  void release_commitment();
+  [[nodiscard]] uint64_t get_committed_bytes() const { return committed_bytes_; }
   // Returns the greatest size that reserve_state has denied, or 0.
   [[nodiscard]] uint64_t get_denied_state_bytes() const { return denied_state_bytes_; }
 
@@ -239,20 +233,21 @@ class JobCache {
   std::shared_ptr<void> find_untyped(const CacheKey& key);
   std::shared_ptr<void> find_or_create_untyped(const CacheKey& key, const std::function<SizedObject<void>()>& create);
   [[nodiscard]] std::string qualify_key(const CacheKey& key) const;
-  // Returns the previous size. Requires the Cache's state_mutex.
-  uint64_t exchange_state_bytes(uint64_t size_bytes, uint64_t overcommitted_bytes);
-  void resize_state_charge(uint64_t previous_bytes, uint64_t size_bytes);
+  // Returns false if the commitment would grow without room. Requires state_mutex_.
+  bool try_resize_commitment(uint64_t size_bytes);
 
   Cache::Implementation& cache_;
   uint64_t job_number_;
   std::atomic<uint64_t> state_bytes_ = 0;
-  std::atomic<uint64_t> state_limit_bytes_ = UINT64_MAX;
-  std::atomic<uint64_t> guaranteed_state_bytes_ = UINT64_MAX;
+  std::atomic<uint64_t> committed_bytes_ = 0;
   std::atomic<uint64_t> min_state_bytes_ = 0;
   std::atomic<uint64_t> denied_state_bytes_ = 0;
-  bool is_abandoned_ = false;  // Guarded by the Cache's state_mutex.
   mutable std::mutex state_mutex_;
   StateOverhead overhead_;
+  // The commitment is the first, plus the greater of the other two.
+  uint64_t fixed_bytes_ = 0;
+  uint64_t guaranteed_state_bytes_ = 0;
+  uint64_t requested_state_bytes_ = 0;
   // These two include overhead_.file_list_bytes.
   uint64_t current_state_bytes_ = 0;
   uint64_t max_state_bytes_ = 0;

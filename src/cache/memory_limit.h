@@ -32,6 +32,9 @@ MemoryDivision divide_memory_limit(uint64_t memory_limit, uint32_t max_thread_co
 // shards and small jobs.
 inline uint64_t compute_max_state_bytes(uint64_t cache_bytes) { return cache_bytes / 4 * 3; }
 
+// Returns how much the states and partial sums of all jobs, and all requests, may take together.
+inline uint64_t compute_max_committed_bytes(uint64_t cache_bytes) { return cache_bytes / 32 * 31; }
+
 // Returns a memory limit, in whole MiB, under which compute_max_state_bytes is at least `state_bytes` for any thread
 // count.
 uint64_t compute_sufficient_memory_limit(uint64_t state_bytes);

@@ -122,8 +122,8 @@ void Participant::decline_job(const wire::MemoryRefusal& refusal) {
 }
 
 void Participant::requeue_job(uint64_t denied_state_bytes) {
-  state_.denied_state_bytes = denied_state_bytes;
-  if (monitor_) monitor_->record_failure(fmt::format("a state of {} bytes exceeds the admission", denied_state_bytes));
+  state_.denied_state_bytes = std::max(state_.denied_state_bytes.value_or(0), denied_state_bytes);
+  if (monitor_) monitor_->record_failure("the worker needs the job's memory");
 }
 
 void Participant::drain_worker() {
@@ -320,9 +320,9 @@ void Participant::handle_poll_reply(Incarnation sender, const wire::PollReply& r
 void Participant::handle_admission(const std::optional<Admission>& admission) {
   wire::PollReply reply = monitor_ ? monitor_->collect_evidence() : wire::PollReply();
   *reply.mutable_speed() = state_.options.get_speed();
-  reply.set_denied_state_bytes(state_.denied_state_bytes);
+  if (state_.denied_state_bytes) reply.set_denied_state_bytes(*state_.denied_state_bytes);
   reply.set_requests_suspension(state_.options.requests_suspension());
-  reply.set_predecessor_count(state_.options.count_predecessors());
+  *reply.mutable_queue() = state_.options.get_queue_status();
   poll_responder_.send_replies(admission, std::move(reply));
 }
 

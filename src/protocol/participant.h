@@ -50,7 +50,8 @@ class Participant {
   bool try_restart_job();
   // Asks for a plan without this worker, and declines later polls. See PlanBlocker if no worker can hold the job.
   void decline_job(const wire::MemoryRefusal& refusal);
-  // Asks for a suspended plan, because this worker's provisional admission does not cover `denied_state_bytes`.
+  // Asks for a suspended plan, after which the job waits in the queue. This worker has no room for a state of
+  // `denied_state_bytes`. If they are 0, an earlier job needs its memory.
   void requeue_job(uint64_t denied_state_bytes);
   // Asks for a plan without this worker, and declines later polls.
   void drain_worker();

@@ -70,7 +70,6 @@ def cancel_jobs_without_notification(deployment, job_paths):
         (store_copy / key).rename(deployment.store / key)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job behind others rarely reads its outcome")
 def test_cancelled_jobs_leave_the_queue_without_notification(tmp_path):
     with Deployment(tmp_path) as deployment:
         worker = deployment.start_worker()

@@ -164,7 +164,12 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                                  return statistics;
                                },
                            .get_speed = [this] { return speed_meter_.get_speed(cluster_.now); },
-                           .count_predecessors = [this] { return predecessor_count; },
+                           .get_queue_status =
+                               [this] {
+                                 wire::QueueStatus status;
+                                 status.set_predecessor_count(predecessor_count);
+                                 return status;
+                               },
                            .list_cached_workers = [this] { return cluster_.list_leased_workers(); }});
     cancel_tasks();
     load_end_time_ = HUGE_VAL;

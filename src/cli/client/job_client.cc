@@ -114,6 +114,7 @@ nlohmann::json wait_for_job(ClusterClient& client, const std::string& job_id) {
   ProgressLine progress_line;
   auto max_position = get_position(nlohmann::json::object());
   Clock::time_point progress_time = Clock::now();
+  uint64_t queue_position = 0;
   Clock::time_point access_time = progress_time;
   while (true) {
     nlohmann::json status = client.request_json(request, kLongPollDuration);
@@ -128,6 +129,8 @@ nlohmann::json wait_for_job(ClusterClient& client, const std::string& job_id) {
       throw_unavailable("job {} has been denied access for {} s: {}", job_id, kAccessDeniedTimeout.count(),
                         progress.value("detail", ""));
     }
+    const uint64_t previous_queue_position = std::exchange(queue_position, progress.value("queue_position", 0U));
+    if (queue_position != 0 && queue_position < previous_queue_position) progress_time = Clock::now();
     if (const auto position = get_position(status); position > max_position) {
       max_position = position;
       progress_time = Clock::now();

@@ -29,13 +29,23 @@ nlohmann::json get_progress(const nlohmann::json& status) {
   return progress != status.end() && progress->is_object() ? *progress : nlohmann::json::object();
 }
 
+std::string format_time_left(const nlohmann::json& status) {
+  const double seconds = std::ceil(get_progress(status).value("seconds_left", 0.0));
+  if (seconds <= 0) return "";
+  if (seconds < 120) return fmt::format("{:.0f} s", seconds);
+  return seconds < 7200 ? fmt::format("{:.0f} min", seconds / 60) : fmt::format("{:.0f} h", seconds / 3600);
+}
+
 std::string describe_job_state(const nlohmann::json& status) {
   const nlohmann::json progress = get_progress(status);
   std::string text = status.at("state");
-  if (const std::string phase = progress.value("phase", ""); !phase.empty()) {
+  if (const int position = progress.value("queue_position", 0); position > 0) {
+    text += fmt::format(", position {}", position);
+  } else if (const std::string phase = progress.value("phase", ""); !phase.empty()) {
     text += fmt::format(", {}, {:.0f}%", phase, 100 * progress.value("fraction", 0.0));
   }
   if (const int count = progress.value("worker_count", 0); count > 1) text += fmt::format(", {} workers", count);
+  if (const std::string time = format_time_left(status); !time.empty()) text += fmt::format(", about {} left", time);
   if (const std::string detail = progress.value("detail", ""); !detail.empty()) text += ": " + detail;
   return text;
 }
@@ -67,7 +77,7 @@ void ProgressLine::show_status(const nlohmann::json& status) {
   std::string text = describe_job_state(status);
   if (status.at("state") == "running") {
     const nlohmann::json progress = get_progress(status);
-    text += format_estimate(progress.value("fraction", 0.0), progress.value("row_count", uint64_t{0}));
+    text += format_rate(progress.value("fraction", 0.0), progress.value("row_count", uint64_t{0}));
   }
   show_text(text);
 }
@@ -79,7 +89,7 @@ bool ProgressLine::show_text(const std::string& text) {
   return is_visible_;
 }
 
-std::string ProgressLine::format_estimate(double fraction, uint64_t row_count) {
+std::string ProgressLine::format_rate(double fraction, uint64_t row_count) {
   const auto now = std::chrono::steady_clock::now();
   if (!first_fraction_) {
     first_fraction_ = fraction;
@@ -88,8 +98,7 @@ std::string ProgressLine::format_estimate(double fraction, uint64_t row_count) {
   if (fraction <= *first_fraction_) return "";
   const double fraction_per_second =
       (fraction - *first_fraction_) / std::chrono::duration<double>(now - first_time_).count();
-  return fmt::format(", {:.3g}M rows/s, {:.0f} s left", fraction_per_second * static_cast<double>(row_count) / 1e6,
-                     std::ceil((1 - fraction) / fraction_per_second));
+  return fmt::format(", {:.3g}M rows/s", fraction_per_second * static_cast<double>(row_count) / 1e6);
 }
 
 }  // namespace exactsplit

@@ -12,7 +12,10 @@ namespace exactsplit {
 // Returns the status's `progress`, or an empty object.
 nlohmann::json get_progress(const nlohmann::json& status);
 
-// Returns text such as "running, level 3, 55%, 16 workers", followed by what the job waits for.
+// Returns text such as "40 s" or "12 min", or "" without an estimate.
+std::string format_time_left(const nlohmann::json& status);
+
+// Returns text such as "running, level 3, 55%, 16 workers, about 40 s left", followed by what the job waits for.
 std::string describe_job_state(const nlohmann::json& status);
 
 // Returns text such as "2027-01-08T04:01:24Z".
@@ -32,7 +35,7 @@ class ProgressLine {
   bool show_text(const std::string& text);
 
  private:
-  std::string format_estimate(double fraction, uint64_t row_count);
+  std::string format_rate(double fraction, uint64_t row_count);
 
   bool is_visible_ = false;
   std::optional<double> first_fraction_;

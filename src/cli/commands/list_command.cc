@@ -17,13 +17,17 @@ void list_jobs(const ListOptions& options) {
       ClusterClient(options.cluster)
           .request_json({.path = "/v1/jobs", .query = {{"limit", std::to_string(options.limit)}}});
   if (options.prints_json) return print_json(response);
-  static constexpr std::string_view kRowFormat = "{:<24}  {:<20}  {:<8}  {:<9}  {:<12}  {}";
-  print_line(fmt::format(kRowFormat, "ID", "SUBMITTED", "KIND", "STATE", "SUBMITTER", "REQUEST ID"));
+  static constexpr std::string_view kRowFormat = "{:<24}  {:<20}  {:<8}  {:<8}  {:<9}  {:>8}  {:>9}  {:<12}  {}";
+  print_line(fmt::format(kRowFormat, "ID", "SUBMITTED", "KIND", "PRIORITY", "STATE", "POSITION", "TIME LEFT",
+                         "SUBMITTER", "REQUEST ID"));
   for (const nlohmann::json& job : response.at("jobs")) {
     const std::string submitter = job.value("submitter", "");
+    const uint64_t position = get_progress(job).value("queue_position", uint64_t{0});
+    const std::string time_left = format_time_left(job);
     print_line(fmt::format(kRowFormat, job.value("id", ""), format_timestamp(job.at("submission_time_ms")),
-                           job.value("kind", ""), job.value("state", ""), submitter.empty() ? "-" : submitter,
-                           job.value("request_id", nlohmann::json()).dump()));
+                           job.value("kind", ""), job.value("priority", "normal"), job.value("state", ""),
+                           position == 0 ? "-" : std::to_string(position), time_left.empty() ? "-" : time_left,
+                           submitter.empty() ? "-" : submitter, job.value("request_id", nlohmann::json()).dump()));
   }
 }
 

@@ -146,17 +146,21 @@ uint64_t estimate_max_state_bytes(const std::string& kind, const nlohmann::json&
   return estimate_state_bytes(size, project_final_demand(size, create_initial_demand(kind, job)));
 }
 
-uint64_t estimate_provisional_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
-                                          uint64_t row_count, uint64_t manifest_bytes) {
-  constexpr uint64_t kProvisionalCategoryCount = 256;
-  const JobSize size{kind, parameters, job, row_count, kBytesPerSearchTarget, kProvisionalCategoryCount};
+uint64_t estimate_expected_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
+                                       uint64_t row_count, uint64_t manifest_bytes) {
+  constexpr uint64_t kExpectedCategoryCount = 256;
+  constexpr uint64_t kExpectedNodeCount = 2047;
+  const JobSize size{kind, parameters, job, row_count, kBytesPerSearchTarget, kExpectedCategoryCount};
   MemoryDemand demand = project_final_demand(size, create_initial_demand(kind, job));
+  demand.node_count = std::min(demand.node_count, kExpectedNodeCount);
   // A manifest is decoded before its categories are reserved, so it counts as if it held only short ones.
   constexpr uint64_t kEncodedCategoryBytes = 4;
-  demand.edge_count += manifest_bytes / kEncodedCategoryBytes;
-  demand.category_count += manifest_bytes / kEncodedCategoryBytes;
-  demand.category_text_bytes += manifest_bytes;
-  return estimate_state_bytes(size, demand);
+  const uint64_t category_count =
+      std::min(manifest_bytes / kEncodedCategoryBytes, demand.unfrozen_categorical_count * kMaxEdgeCount);
+  demand.edge_count += category_count;
+  demand.category_count += category_count;
+  demand.category_text_bytes += category_count * kEncodedCategoryBytes;
+  return std::min(estimate_state_bytes(size, demand), estimate_max_state_bytes(kind, parameters, job, row_count));
 }
 
 uint64_t estimate_bounded_state_bytes(const std::string& kind, const JobBounds& bounds) {

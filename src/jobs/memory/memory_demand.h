@@ -46,10 +46,10 @@ uint64_t estimate_min_state_bytes(const std::string& kind, const nlohmann::json&
 // are longer than kAssumedCategoryBytes.
 uint64_t estimate_max_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
                                   uint64_t row_count);
-// Returns the same if the categorical columns have few values. `manifest_bytes` is the encoded size of the cited
-// manifest, or 0.
-uint64_t estimate_provisional_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
-                                          uint64_t row_count, uint64_t manifest_bytes);
+// Returns the same if the categorical columns have few values, and the tree has at most 10 levels. `manifest_bytes` is
+// the encoded size of the cited manifest, or 0.
+uint64_t estimate_expected_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
+                                       uint64_t row_count, uint64_t manifest_bytes);
 
 // The row count that is assumed for input that has not been pinned.
 inline constexpr uint64_t kAssumedRowCount = uint64_t{1} << 32;

@@ -81,7 +81,7 @@ struct StoreSnapshot {
   std::set<Incarnation> suspected_readers;
   Incarnation acceptor = 0;
   std::shared_ptr<const std::vector<uint64_t>> stripe_bounds;  // The first row of each stripe. May be null.
-  int64_t busy_queue_time_ms = 0;  // Replaces job.queue_time_ms if the snapshot is reused after a poll of busy workers.
+  bool omits_checkpoints = false;  // The job is requeued, and has no memory for them until it is admitted.
   // With one of these two, only latest_plan, leased_workers and acceptor are complete.
   bool is_busy = false;                               // Other work holds the memory for the job's file list.
   std::optional<wire::MemoryRefusal> memory_refusal;  // This worker can never hold that list, or the checkpoints.
@@ -156,6 +156,7 @@ struct ProbeSpeed {};
 // Reserve memory for the job, unless that is done, and find the readable rows. Reply: handle_admission.
 struct RequestAdmission {
   wire::JobSummary job;
+  wire::Poll::Mode mode = wire::Poll::FIRST;
 };
 
 struct ReleaseAdmission {};
@@ -163,6 +164,7 @@ struct ReleaseAdmission {};
 // Read the job's state from the store. Reply: handle_snapshot.
 struct LoadStoreSnapshot {
   bool needs_checkpoints = false;
+  bool is_admitted = false;  // All workers of the last poll have admitted the job.
 };
 
 // List the leased workers. Reply, unless that fails: handle_worker_list.

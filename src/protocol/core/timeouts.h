@@ -72,6 +72,11 @@ struct Timeouts {
   [[nodiscard]] Seconds get_suspect_reply_timeout() const { return get_poll_factor() * failure / 12; }
   // A worker waits this long for room before it answers a queued job's poll.
   [[nodiscard]] Seconds get_busy_reply_delay() const { return failure / 3; }
+  // A job waits this long for later jobs of its own priority to end, before it preempts them.
+  [[nodiscard]] Seconds get_preemption_delay() const { return 4 * failure; }
+  // A job that higher priorities have kept waiting for this long gets the highest rank, for the promotion duration.
+  [[nodiscard]] Seconds get_starvation_timeout() const { return 10 * get_promotion_duration(); }
+  [[nodiscard]] Seconds get_promotion_duration() const { return 20 * failure; }
   // A queued job polls with a snapshot of up to this age, so a queue's store requests grow only logarithmically.
   [[nodiscard]] Seconds get_max_snapshot_age(uint32_t predecessor_count) const {
     return 4 * failure * predecessor_count;

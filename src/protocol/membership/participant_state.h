@@ -32,8 +32,7 @@ struct ParticipantOptions {
   std::function<bool()> is_outranked = [] { return false; };
   // Returns whether the job should yield its memory before the stall timeout, if no worker can process some rows.
   std::function<bool()> requests_suspension = [] { return false; };
-  // Returns how many jobs precede this one in the worker's admission queue, or a positive lower bound of that.
-  std::function<uint32_t()> count_predecessors = [] { return 0U; };
+  std::function<wire::QueueStatus()> get_queue_status = [] { return wire::QueueStatus(); };
   // Returns the leased workers of a recent listing, without blocking. Is called only after a snapshot has been loaded.
   std::function<std::vector<WorkerIdentity>()> list_cached_workers = [] { return std::vector<WorkerIdentity>(); };
   // Returns text that names the rows and their files.
@@ -64,7 +63,7 @@ struct ParticipantState {
   Seconds false_suspicion_time = -HUGE_VAL;  // Of the last message from a worker that was evicted for its silence.
   std::optional<wire::MemoryRefusal> memory_refusal;  // This worker's own.
   MemorySurvey memory_survey;
-  uint64_t denied_state_bytes = 0;  // See Participant::requeue_job.
+  std::optional<uint64_t> denied_state_bytes;  // See Participant::requeue_job.
   bool is_draining = false;
   bool is_faulty = false;
   bool needs_restart = false;               // See Participant::try_restart_job.

@@ -1,8 +1,17 @@
 #pragma once
 
+#include <optional>
+
 #include "common/range_set.h"
 
 namespace exactsplit {
+
+// The least favorable wire::QueueStatus among the busy workers.
+struct QueueSummary {
+  uint32_t position = 0;  // From 1, or 0 without a busy worker.
+  bool is_entitled = true;
+  std::optional<double> seconds_left;
+};
 
 // Why the last attempt to write a required plan failed.
 struct PlanBlocker {
@@ -13,6 +22,7 @@ struct PlanBlocker {
   bool is_final = false;          // With kWorkersTooSmall: the pool has no larger worker, so the job is refused.
   bool was_admitted = false;      // With kRowsUnreachable: a worker had reserved memory for the attempt.
   bool is_proposer_busy = false;  // With kWorkersBusy: this worker has no room for the file list, and sent no poll.
+  QueueSummary queue;
 };
 
 }  // namespace exactsplit

@@ -132,7 +132,8 @@ class PlanBuilder {
         grid_.width > 1 && !is_quarantined() ? assign_grid_rows(holders) : assign_member_rows(holders);
     if (!unreachable_rows.empty()) return {.unreachable_rows = std::move(unreachable_rows)};
 
-    plan_ = previous_ != nullptr ? previous_->get_content() : create_first_plan(request_);
+    const Plan* predecessor = previous_ != nullptr ? previous_ : request_.requeued_plan.get();
+    plan_ = predecessor != nullptr ? predecessor->get_content() : create_first_plan(request_);
     plan_.set_epoch(plan_.epoch() + 1);
     plan_.mutable_failed_link_ends()->Assign(assessment_.failed_link_ends.begin(), assessment_.failed_link_ends.end());
     write_placement(holders);
@@ -140,7 +141,7 @@ class PlanBuilder {
     plan_.clear_is_suspended();
     plan_.clear_is_requeued();
     plan_.set_has_crashed_reader(request_.has_crashed_reader);
-    if (previous_ != nullptr && previous_->is_suspended()) reasons_.emplace_back("the suspended job resumes");
+    if (predecessor != nullptr && predecessor->is_suspended()) reasons_.emplace_back("the suspended job resumes");
     if (previous_ != nullptr) record_departures();
     std::ranges::copy(assessment_.failures, std::back_inserter(reasons_));
     if (joined_count_ > 0) reasons_.push_back(fmt::format("{} joined", joined_count_));
@@ -268,7 +269,7 @@ class PlanBuilder {
     clear_row_groups(plan_);
     write_slots(holders);
     if (grid_.width == 1) return select_merging_members(request_, grid_, plan_);
-    if (previous_ == nullptr) plan_.set_initial_row_group_width(grid_.width);
+    if (plan_.epoch() == 1) plan_.set_initial_row_group_width(grid_.width);
     plan_.set_row_group_epoch(plan_.epoch());
     plan_.set_row_group_width(grid_.width);
     plan_.set_grid_row_length(grid_.row_length);
@@ -300,6 +301,7 @@ class PlanBuilder {
 
   void write_memory_limits() {
     plan_.mutable_job()->set_min_state_bytes(request_.job.min_state_bytes());
+    *plan_.mutable_job()->mutable_rank() = request_.job.rank();
     if (request_.memory_refusal) *plan_.mutable_memory_refusal() = *request_.memory_refusal;
     plan_.set_max_cache_bytes(request_.max_cache_bytes);
     plan_.set_max_pool_size(request_.max_pool_size);
@@ -428,6 +430,13 @@ size_t compute_useful_worker_count(const wire::JobSummary& job) {
 }
 
 PlanProposal build_plan(const PlanRequest& request) {
+  // The workers' blocks and cached rows are all that remains of a requeued job's placement.
+  if (request.previous && request.previous->get_content().is_requeued() && !request.has_crashed_reader &&
+      !request.previous->get_content().has_failed_transfer()) {
+    PlanRequest first_request = request;
+    first_request.requeued_plan = std::exchange(first_request.previous, nullptr);
+    return build_plan(first_request);
+  }
   PlanProposal proposal = build_plan_of_candidates(request);
   size_t join_count = request.optional_candidates.size();
   if (proposal.plan) {
@@ -458,12 +467,11 @@ PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& pro
 PlanPointer build_requeued_plan(const Plan& previous, const WorkerIdentity& proposer, uint64_t denied_state_bytes) {
   wire::Plan plan = create_suspended_plan(previous, proposer);
   plan.set_is_requeued(true);
-  plan.set_reason("the job's categories need more memory than it was admitted with");
-  plan.mutable_job()->set_provisional_state_bytes(
-      std::max(plan.job().provisional_state_bytes(), 2 * denied_state_bytes));
-  // A margin could make a job that fits wait for a long job's end. The minimum growth bounds the restarts.
-  if (const uint64_t max_state_bytes = plan.job().max_state_bytes(); denied_state_bytes > max_state_bytes)
-    plan.mutable_job()->set_max_state_bytes(std::max(denied_state_bytes, max_state_bytes / 4 * 5));
+  plan.set_reason(denied_state_bytes == 0 ? "an earlier job or one of a higher priority needs the memory"
+                                          : "the job's state needs more memory than the other jobs leave");
+  // A margin could make a job that fits wait for a long job's end. The minimum growth bounds the suspensions.
+  if (const uint64_t expected_bytes = plan.job().expected_state_bytes(); denied_state_bytes > expected_bytes)
+    plan.mutable_job()->set_expected_state_bytes(std::max(denied_state_bytes, expected_bytes / 4 * 5));
   return std::make_shared<const Plan>(plan.SerializeAsString());
 }
 

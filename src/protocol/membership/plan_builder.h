@@ -21,8 +21,8 @@ PlanProposal build_plan(const PlanRequest& request);
 // If `is_proposer_faulty`, the plan also records its withdrawal.
 PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& proposer, bool is_proposer_faulty);
 
-// Builds a suspended plan whose next provisional admission is for twice `denied_state_bytes`. If they exceed
-// max_state_bytes, as long categories can, that grows to them, and by at least a quarter.
+// Builds a suspended plan for Participant::requeue_job. If `denied_state_bytes` exceed expected_state_bytes, those grow
+// to them, and by at least a quarter.
 PlanPointer build_requeued_plan(const Plan& previous, const WorkerIdentity& proposer, uint64_t denied_state_bytes);
 
 // Builds a suspended plan that sets JobSummary::restart_epoch.

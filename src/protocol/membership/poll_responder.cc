@@ -16,7 +16,7 @@ void PollResponder::handle_poll(const WorkerIdentity& proposer, const wire::Poll
     return;
   }
   stalled_address_ = poll.stalled_address();
-  if (pending_polls_.empty()) state_.actions.emplace_back(RequestAdmission{poll.job()});
+  if (pending_polls_.empty()) state_.actions.emplace_back(RequestAdmission{poll.job(), poll.mode()});
   pending_polls_.emplace_back(proposer, poll.poll_id());
   is_release_deferred_ = false;
 }

@@ -49,7 +49,8 @@ PollSummary summarize_poll(const ParticipantState& state, const StoreSnapshot& s
     request.silent_workers.insert(snapshot.overdue_workers.begin(), snapshot.overdue_workers.end());
   for (const auto& [incarnation, candidate] : poll.get_replies()) {
     const wire::PollReply& reply = candidate.reply;
-    summary.denied_state_bytes = std::max(summary.denied_state_bytes, reply.denied_state_bytes());
+    if (reply.has_denied_state_bytes())
+      summary.denied_state_bytes = std::max(summary.denied_state_bytes.value_or(0), reply.denied_state_bytes());
     if (reply.is_stalled()) summary.stalled_address = candidate.identity.api_address;
     summary.has_ready_worker |= reply.status() == wire::PollReply::READY;
     summary.is_suspension_requested |= reply.requests_suspension();
@@ -62,9 +63,14 @@ PollSummary summarize_poll(const ParticipantState& state, const StoreSnapshot& s
       request.draining_workers.insert(incarnation);
       continue;
     }
-    summary.predecessor_count = std::min(summary.predecessor_count.value_or(UINT32_MAX), reply.predecessor_count());
+    summary.predecessor_count =
+        std::min(summary.predecessor_count.value_or(UINT32_MAX), reply.queue().predecessor_count());
     if (reply.status() == wire::PollReply::BUSY) {
       summary.has_busy_worker = true;
+      summary.queue.position = std::max(summary.queue.position, reply.queue().predecessor_count() + 1);
+      summary.queue.is_entitled &= reply.queue().is_entitled();
+      if (reply.queue().has_seconds_left())
+        summary.queue.seconds_left = std::max(summary.queue.seconds_left.value_or(0), reply.queue().seconds_left());
     } else {
       (poll.is_optional(incarnation) ? request.optional_candidates : request.candidates)
           .push_back(select_readable_rows(candidate, snapshot, failure_count));

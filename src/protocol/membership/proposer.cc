@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/hash.h"
+#include "protocol/membership/queue_rank.h"
 
 namespace exactsplit {
 namespace {
@@ -70,7 +71,6 @@ void Proposer::advance_time() {
   if (const auto* scheduled = std::get_if<Scheduled>(&phase_)) {
     if (state_.now < scheduled->start_time) return;
     if (state_.now - snapshot_time_ >= scheduled->max_snapshot_age) return load_snapshot();
-    snapshot_.job.set_queue_time_ms(snapshot_.busy_queue_time_ms);
     snapshot_.leased_workers = state_.options.list_cached_workers();
     snapshot_.overdue_workers.clear();
     state_.revoke_terminations(snapshot_.leased_workers);
@@ -99,13 +99,22 @@ std::vector<WorkerIdentity> Proposer::list_leased_members(const StoreSnapshot& s
   return members;
 }
 
-void Proposer::load_snapshot() {
+void Proposer::load_snapshot(bool is_admitted) {
   phase_.emplace<LoadingSnapshot>();
-  state_.actions.emplace_back(LoadStoreSnapshot{.needs_checkpoints = !state_.is_member()});
+  state_.actions.emplace_back(LoadStoreSnapshot{.needs_checkpoints = !state_.is_member(), .is_admitted = is_admitted});
+}
+
+wire::Poll::Mode Proposer::select_poll_mode() const {
+  const PlanBlocker& blocker = proposal_.blocker;
+  if (state_.is_member()) return wire::Poll::RUNNING;
+  if (blocker.kind != PlanBlocker::Kind::kWorkersBusy) return wire::Poll::FIRST;
+  return blocker.queue.is_entitled && !blocker.is_proposer_busy ? wire::Poll::PREEMPTING : wire::Poll::QUEUED;
 }
 
 void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
+  const wire::QueueRank rank = snapshot_.job.rank();
   snapshot_ = snapshot;
+  merge_rank(*snapshot_.job.mutable_rank(), rank);
   snapshot_time_ = state_.now;
   start_poll(/*is_snapshot_reused=*/false);
   if (is_in<Polling>()) advance_time();
@@ -130,7 +139,7 @@ void Proposer::start_poll(bool is_snapshot_reused) {
   request.set_is_memory_survey(survey_targets.has_value());
   request.set_poll_id(mix_bits(std::bit_cast<uint64_t>(state_.now) + mix_bits(proposer)) + state_.get_epoch());
   *request.mutable_job() = snapshot_.job;
-  request.mutable_job()->set_needs_other_workers(targets.needs_other_workers);
+  request.set_mode(select_poll_mode());
   if (state_.is_recent_poll(stall_report_.time)) request.set_stalled_address(stall_report_.address);
   const uint32_t radix = state_.options.radix;
   WorkerPoll poll(
@@ -166,8 +175,10 @@ void Proposer::finish_poll(Polling polling) {
 
 void Proposer::decide_attempt(const Polling& polling) {
   const WorkerPoll& poll = polling.poll;
-  for (const auto& [incarnation, candidate] : poll.get_replies())
+  for (const auto& [incarnation, candidate] : poll.get_replies()) {
     state_.memory_survey.record_reply(incarnation, candidate.reply);
+    merge_rank(*snapshot_.job.mutable_rank(), candidate.reply.queue().rank());
+  }
   if (polling.is_memory_survey) return fail_attempt(memory_shortage_.record_failure(snapshot_, /*is_survey=*/true));
 
   selector_.record_poll(snapshot_, poll);
@@ -177,14 +188,19 @@ void Proposer::decide_attempt(const Polling& polling) {
   proposal_.has_busy_replacement |= summary.has_busy_worker && state_.is_faulty && state_.is_member();
   // A job waits for its busy workers, because it would keep a smaller plan long after they are free.
   if (summary.has_busy_worker && !state_.is_member()) {
-    return fail_attempt({PlanBlocker::Kind::kWorkersBusy},
+    if (state_.plan && state_.plan->get_content().is_requeued()) {
+      state_.history = {};
+      snapshot_.checkpoints.clear();
+      snapshot_.omits_checkpoints = true;
+    }
+    return fail_attempt({.kind = PlanBlocker::Kind::kWorkersBusy, .queue = summary.queue},
                         state_.get_timeouts().get_max_snapshot_age(summary.predecessor_count.value_or(0)));
   }
   // The job may have an outcome or a newer plan by now.
-  if (polling.is_snapshot_reused) return load_snapshot();
+  if (polling.is_snapshot_reused || snapshot_.omits_checkpoints) return load_snapshot(/*is_admitted=*/true);
   if (!check_majority(poll)) return fail_attempt({PlanBlocker::Kind::kNoMajority});
-  if (summary.denied_state_bytes != 0 && state_.is_member())
-    return store_plan(build_requeued_plan(*state_.plan, state_.options.identity, summary.denied_state_bytes));
+  if (summary.denied_state_bytes && state_.is_member())
+    return store_plan(build_requeued_plan(*state_.plan, state_.options.identity, *summary.denied_state_bytes));
   const PlanRequest& request = summary.request;
   if (request.candidates.empty() && request.optional_candidates.empty() && !request.small_workers.empty())
     return fail_attempt(memory_shortage_.record_failure(snapshot_, /*is_survey=*/false));

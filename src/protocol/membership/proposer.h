@@ -116,7 +116,8 @@ class Proposer {
   [[nodiscard]] bool is_required() const { return proposal_.purpose == ProposalPurpose::kRequired; }
 
   void become_idle();
-  void load_snapshot();
+  void load_snapshot(bool is_admitted = false);
+  [[nodiscard]] wire::Poll::Mode select_poll_mode() const;
   // Continues the attempt with snapshot_.
   void start_poll(bool is_snapshot_reused);
   void finish_poll(Polling polling);

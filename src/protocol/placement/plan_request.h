@@ -17,6 +17,7 @@ struct PlanCandidate {
 
 struct PlanRequest {
   std::string job_id;
+  PlanPointer requeued_plan;  // Replaces `previous` if the job is placed like a new one.
   wire::JobSummary job;
   PlanPointer previous;  // Null for the first plan.
   std::vector<PlanCandidate> candidates;

@@ -33,10 +33,10 @@ void JobClassifier::classify_jobs() {
     if (job_class.is_urgent) scratch_bytes = std::max(scratch_bytes, job.scratch_bytes);
   }
   if (scratch_bytes == 0 || scratch_bytes > reserved_bytes_) {
-    const uint64_t thread_count = scratch_bytes == 0
-                                      ? 0
-                                      : std::clamp<uint64_t>(budget_.get_small_job_scratch_bytes() / scratch_bytes, 1,
-                                                             budget_.get_thread_count());
+    const uint64_t thread_count =
+        scratch_bytes == 0
+            ? 0
+            : std::clamp<uint64_t>(budget_.get_urgent_scratch_bytes() / scratch_bytes, 1, budget_.get_thread_count());
     std::shared_ptr<void> memory =
         thread_count == 0 ? nullptr : budget_.try_reserve_memory(thread_count * scratch_bytes, cache_);
     reserved_bytes_ = memory ? scratch_bytes : 0;

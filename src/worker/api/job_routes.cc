@@ -117,8 +117,7 @@ std::shared_ptr<const Outcome> find_outcome(ApiContext& context, const HttpReque
 }
 
 nlohmann::json describe_stored_job(ApiContext& context, const std::string& job_id) {
-  const auto record = find_record(context, job_id);
-  return describe_job(*record, context.services.job_store.load_outcome(*record).get());
+  return describe_current_state(context, *find_record(context, job_id));
 }
 
 // One corrupt, unreadable or newer object must not hide the other jobs.

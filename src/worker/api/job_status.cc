@@ -14,8 +14,10 @@
 
 namespace exactsplit {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, state, phase, detail, cause, fraction, step_index, finished_tile_count,
-                                   tile_count, activity_count, epoch, worker_count, row_count)
+// Workers up to release 0.5.0 send neither queue_position nor seconds_left.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobProgress, state, phase, detail, cause, fraction, step_index,
+                                                finished_tile_count, tile_count, activity_count, epoch, worker_count,
+                                                row_count, queue_position, seconds_left)
 
 namespace {
 
@@ -144,6 +146,19 @@ nlohmann::json describe_unfinished_job(const JobRecord& record, const std::optio
   status["state"] = status["progress"]["state"];
   status["progress"].erase("state");
   return status;
+}
+
+nlohmann::json describe_current_state(ApiContext& context, const JobRecord& record) {
+  JobStore& job_store = context.services.job_store;
+  if (const auto outcome = job_store.load_outcome(record)) return describe_job(record, outcome.get());
+  std::optional<JobProgress> progress;
+  try {
+    progress = JobWatcher(context, record).watch_job({});
+  } catch (const Error& error) {
+    log_debug(record.id, "cannot find the job's workers: {}", error.what());
+  }
+  const auto outcome = progress ? nullptr : job_store.load_outcome(record);
+  return outcome ? describe_job(record, outcome.get()) : describe_unfinished_job(record, progress);
 }
 
 nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, milliseconds timeout,

@@ -14,6 +14,9 @@ nlohmann::json describe_job(const JobRecord& record, const Outcome* outcome);
 // Returns the status document with `progress`, which is absent if no reachable worker runs the job.
 nlohmann::json describe_unfinished_job(const JobRecord& record, const std::optional<JobProgress>& progress);
 
+// Returns the status document without waiting.
+nlohmann::json describe_current_state(ApiContext& context, const JobRecord& record);
+
 // Returns the status document as soon as the job's outcome is durable, or with the job's progress after `timeout`.
 // The timeout ends within a second of `is_client_closed`. A worker that does not run the job asks one that does.
 nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, std::chrono::milliseconds timeout,

@@ -5,6 +5,7 @@
 #include "input/dataset.h"
 #include "input/inventory/absent_rows.h"
 #include "protocol/membership/plan_builder.h"
+#include "protocol/membership/queue_rank.h"
 #include "protocol/placement/grid_shape.h"
 #include "shard/shard_history.h"
 #include "worker/engine/placement_summary.h"
@@ -12,7 +13,7 @@
 namespace exactsplit {
 namespace {
 
-// Returns whether `plan` suspends the job only to run it again from its first step.
+// Returns whether `plan` suspends the job only to run it again.
 bool keeps_queue_position(const PlanPointer& plan) {
   return plan && (plan->get_content().is_requeued() || plan->get_epoch() == plan->get_content().job().restart_epoch());
 }
@@ -34,13 +35,18 @@ std::optional<Error> find_version_error(const Dataset& dataset, const RangeSet& 
 AdmissionResponder::AdmissionResponder(HostContext& context, AdmissionQueue& queue, JobErrorHandler& error_handler)
     : context_(context),
       error_handler_(error_handler),
-      ticket_(context.get_job_id(), queue, context.resources.memory_budget, context.loader->get_cache(),
-              context.get_state().options.timeouts) {}
+      ticket_(context.get_job_id(), queue, context.loader->get_cache()) {}
 
-void AdmissionResponder::request_admission(const wire::JobSummary& job) {
-  context_.polled_job = job;
+AdmissionResponder::~AdmissionResponder() {
+  if (ticket_.is_member() && context_.participant.get_status() != Participant::Status::kFinished &&
+      keeps_queue_position(context_.get_state().plan))
+    ticket_.keep_rank();
+}
+
+void AdmissionResponder::request_admission(const RequestAdmission& request) {
+  const wire::JobSummary& job = context_.polled_job = request.job;
   if (job.restart_epoch() != 0) context_.loader->get_dataset_loader().require_fresh_input();
-  ticket_.request_admission(job, context_.count_workers());
+  ticket_.request_admission(job, request.mode, context_.count_workers());
 }
 
 void AdmissionResponder::answer_decided_poll() {
@@ -68,8 +74,9 @@ void AdmissionResponder::answer_poll() {
     };
   };
   const RangeSet all_rows({0, context_.polled_job.row_count()});
-  // Only a first plan with several members uses the cached rows.
-  const bool may_use_history = !context_.get_state().plan && compute_useful_worker_count(context_.polled_job) > 1;
+  // Only a first or resumed plan with several members uses the cached rows.
+  const bool may_use_history =
+      !context_.get_state().is_member() && compute_useful_worker_count(context_.polled_job) > 1;
   const auto history = may_use_history ? ShardHistory::find_instance(context_.loader->get_cache()) : nullptr;
   RangeSet cached_rows;
   if (history) {
@@ -110,25 +117,17 @@ void AdmissionResponder::answer_poll() {
       });
 }
 
-void AdmissionResponder::set_queue_times(StoreSnapshot& snapshot, int64_t submission_time_ms) {
-  const PlanBlocker& blocker = context_.participant.get_proposer().get_blocker();
-  if (blocker.was_admitted) requeue_time_ms_ = get_unix_time_ms();
-  const auto get_time_ms = [&](bool is_queued) {
-    if (context_.get_state().is_member()) return kRunningJobQueueTime;
-    if (keeps_queue_position(snapshot.latest_plan) && !requeue_time_ms_) return submission_time_ms;
-    if (!is_queued) return kNewJobQueueTime;
-    // Jobs without input must not take turns ahead of others.
-    if (requeue_time_ms_) return std::max(*requeue_time_ms_, submission_time_ms);
-    return context_.get_state().is_suspended() ? adoption_time_ms_ : submission_time_ms;
-  };
-  snapshot.job.set_queue_time_ms(get_time_ms(blocker.kind == PlanBlocker::Kind::kWorkersBusy));
-  snapshot.busy_queue_time_ms = get_time_ms(/*is_queued=*/true);
-}
-
-std::optional<int64_t> AdmissionResponder::find_successor_queue_time() const {
-  const PlanPointer& plan = context_.get_state().plan;
-  if (!ticket_.is_member() || !keeps_queue_position(plan)) return std::nullopt;
-  return plan->get_content().job().submission_time_ms();
+void AdmissionResponder::set_rank(StoreSnapshot& snapshot, const JobRecord& record) {
+  // Jobs without input must not take turns ahead of others.
+  if (context_.participant.get_proposer().get_blocker().was_admitted && !context_.get_state().is_member())
+    requeue_time_ms_ = get_unix_time_ms();
+  const PlanPointer& plan = snapshot.latest_plan;
+  const bool is_without_input = plan && plan->is_suspended() && !keeps_queue_position(plan);
+  wire::QueueRank rank;
+  rank.set_priority(static_cast<uint32_t>(record.priority));
+  rank.set_time_ms(
+      std::max(record.submission_time_ms, requeue_time_ms_.value_or(is_without_input ? adoption_time_ms_ : 0)));
+  merge_rank(*snapshot.job.mutable_rank(), rank);
 }
 
 }  // namespace exactsplit

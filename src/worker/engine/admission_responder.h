@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "worker/admission/admission_ticket.h"
+#include "worker/admission/admission_queue.h"
 #include "worker/engine/job_error_handler.h"
 #include "worker/job_store/job_record.h"
 
@@ -15,15 +15,17 @@ class AdmissionResponder {
   // The arguments must outlive the responder.
   AdmissionResponder(HostContext& context, AdmissionQueue& queue, JobErrorHandler& error_handler);
 
-  void request_admission(const wire::JobSummary& job);
+  // A member of a job that is suspended only to run again keeps its rank for the job's next host.
+  ~AdmissionResponder();
+
+  void request_admission(const RequestAdmission& request);
   // Call it after each update of the participant.
   void answer_decided_poll();
-  // Sets the queue times with which this worker polls for the job.
-  void set_queue_times(StoreSnapshot& snapshot, int64_t submission_time_ms);
-  // Returns the queue time of the job's next host, if this one was a member of a job that runs again.
-  [[nodiscard]] std::optional<int64_t> find_successor_queue_time() const;
+  // Sets the rank with which this worker polls for the job.
+  void set_rank(StoreSnapshot& snapshot, const JobRecord& record);
 
   [[nodiscard]] AdmissionTicket& get_ticket() { return ticket_; }
+  [[nodiscard]] const AdmissionTicket& get_ticket() const { return ticket_; }
 
  private:
   void answer_poll();

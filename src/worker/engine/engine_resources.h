@@ -21,8 +21,7 @@ namespace exactsplit {
 struct EngineResources {
   EngineOptions options;
   EngineServices services;
-  MemoryBudget memory_budget{options.memory_limit, options.thread_count,
-                             [this] { return cache.get_statistics().reserved_bytes; }};
+  MemoryBudget memory_budget{options.memory_limit, options.thread_count};
   Cache cache{{memory_budget.get_cache_bytes(), options.disk_limit, options.cache_directory}};
   BlockStore block_store{{options.block_owner, options.disk_limit, memory_budget.get_cache_bytes(),
                           options.page_cache_bytes, options.is_temporary},

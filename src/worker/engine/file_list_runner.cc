@@ -15,8 +15,7 @@ std::chrono::duration<double> get_stall_timeout(const EngineOptions& options) {
 void FileListRunner::run_attempt(const std::function<void(FileListMemory&)>& attempt) {
   constexpr std::chrono::seconds kMemoryTimeout{1};
   const auto reserve_memory = [this](uint64_t size_bytes) -> std::shared_ptr<void> {
-    if (!is_admitted_)
-      return resources_.memory_budget.try_reserve_memory(size_bytes, resources_.cache, /*is_short_lived=*/true);
+    if (!is_admitted_) return resources_.memory_budget.try_reserve_memory(size_bytes, resources_.cache);
     const auto reservation = std::make_shared<JobCache>(resources_.cache);
     reservation->resize_state_reservation(size_bytes);
     return reservation;

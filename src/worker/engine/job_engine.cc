@@ -25,14 +25,16 @@ class JobEngine::Implementation {
   Implementation(EngineOptions options, EngineServices services)
       : resources{std::move(options), services},
         crash_reporter_([this](const ReadingScope& scope) { report_crash(scope); }),
-        scanner_(services, resources.options.identity, resources.memory_budget,
-                 [this](const JobRecord& record) { adopt_job(record.id, record.checksum, /*is_new=*/false); }) {
+        scanner_(
+            services, resources.options.identity, resources.memory_budget,
+            [this](const JobRecord& record) { adopt_job(record.id, record.checksum, /*is_new=*/false); },
+            [this](const std::string& job_id) { stop_job_if_finished(job_id); }) {
     TemporaryFilePool::get_instance().set_disk_limit(resources.options.disk_limit);
     file_memo_memory_limit = resources.options.memory_limit;
     limit_io_thread_memory(resources.options.memory_limit);
     resources.event_loop.start([this](double elapsed) {
       resources.blocked_input_monitor.handle_tick();
-      expire_reserved_positions();
+      admission_queue_.advance_time(elapsed);
       if (!hosts_.empty()) resources.services.worker_directory.mark_busy();
       if (resources.event_loop.has_waiting_call()) resources.services.worker_directory.request_self_check();
       for (auto entry = hosts_.begin(); entry != hosts_.end();) (entry++)->second->handle_tick(elapsed);
@@ -126,12 +128,6 @@ class JobEngine::Implementation {
     Stopwatch age;
   };
 
-  // An entry of admission_queue_ whose job has no host between two runs.
-  struct ReservedPosition {
-    AdmissionQueue::iterator position;
-    Stopwatch age;
-  };
-
   static constexpr size_t kMaxFinishedJobCount = 1024;
 
   static wire::Message create_declining_reply(uint64_t poll_id) {
@@ -170,16 +166,18 @@ class JobEngine::Implementation {
     });
   }
 
-  [[nodiscard]] bool exceeds_failure_timeout(const Stopwatch& age) const {
-    return age.get_seconds() > std::chrono::duration<double>(resources.options.failure_timeout).count();
+  // A job behind others rarely reads its outcome. This worker's reply to its next poll tells its proposer. Thread-safe.
+  void stop_job_if_finished(const std::string& job_id) {
+    resources.event_loop.post_event([this, job_id] {
+      if (!hosts_.contains(job_id)) return;
+      resources.event_loop.run_blocking([this, job_id] {
+        if (load_stored_state(job_id) == StoredState::kFinished) stop_job(job_id);
+      });
+    });
   }
 
-  void expire_reserved_positions() {
-    std::erase_if(reserved_positions_by_job_, [this](const auto& entry) {
-      if (!exceeds_failure_timeout(entry.second.age)) return false;
-      admission_queue_.erase(entry.second.position);
-      return true;
-    });
+  [[nodiscard]] bool exceeds_failure_timeout(const Stopwatch& age) const {
+    return age.get_seconds() > std::chrono::duration<double>(resources.options.failure_timeout).count();
   }
 
   // Such a plan would make a new host a member of an epoch that has ended. A restart is remembered only for the failure
@@ -240,10 +238,6 @@ class JobEngine::Implementation {
     if (is_finished(job_id)) return publish_progress(job_id, std::nullopt);
     hosts_[job_id] = std::make_shared<JobHost>(resources, admission_queue_, job_id,
                                                [this](const JobHost& host) { handle_update(host); });
-    if (const auto entry = reserved_positions_by_job_.extract(job_id)) {
-      hosts_[job_id]->reserve_queue_position(entry.mapped().position->queue_time_ms);
-      admission_queue_.erase(entry.mapped().position);
-    }
     hosts_[job_id]->update_participant([&](Participant& participant) {
       event(participant);
       if (is_draining_) participant.drain_worker();
@@ -252,11 +246,9 @@ class JobEngine::Implementation {
 
   // Gives freed memory to the first queued jobs without waiting for a tick.
   void admit_queued_jobs() {
-    while (!admission_queue_.empty()) {
-      const auto position = *admission_queue_.begin();
-      if (reserved_positions_by_job_.contains(position.job_id)) return;
-      hosts_.at(position.job_id)->update_participant([](Participant&) {});
-      if (admission_queue_.contains(position)) return;
+    for (const std::string& job_id : admission_queue_.list_decidable_jobs()) {
+      if (const auto entry = hosts_.find(job_id); entry != hosts_.end())
+        entry->second->update_participant([](Participant&) {});
     }
   }
 
@@ -269,10 +261,6 @@ class JobEngine::Implementation {
     if (host.get_status() == Participant::Status::kDetached && host.needs_adoption())
       adopt_job(host.get_job_id(), /*record_checksum=*/0, /*is_new=*/false);
     if (is_active || hosts_.erase(host.get_job_id()) == 0) return;
-    if (const std::optional<int64_t> queue_time_ms = host.find_successor_queue_time()) {
-      reserved_positions_by_job_[host.get_job_id()] = {
-          .position = admission_queue_.insert({*queue_time_ms, host.get_job_id()})};
-    }
     if (host.get_status() != Participant::Status::kFinished) return;
     finished_job_ids_.push_front(host.get_job_id());
     if (finished_job_ids_.size() > kMaxFinishedJobCount) finished_job_ids_.pop_back();
@@ -305,13 +293,14 @@ class JobEngine::Implementation {
     }
   }
 
-  AdmissionQueue admission_queue_;
+  AdmissionQueue admission_queue_{resources.memory_budget,
+                                  resources.cache,
+                                  {std::chrono::duration<double>(resources.options.failure_timeout).count()}};
   std::map<std::string, std::shared_ptr<JobHost>> hosts_;
   std::deque<std::string> finished_job_ids_;  // The latest first. Late messages must not revive these jobs.
   std::deque<std::string> resumed_job_ids_;   // Former finished_job_ids_ for which the store had no outcome.
   std::map<std::string, std::vector<ReceivedMessage>> late_messages_;
   std::map<std::string, Restart> restarts_by_job_;
-  std::map<std::string, ReservedPosition> reserved_positions_by_job_;
   bool is_draining_ = false;
   const int64_t start_time_ms_ = get_unix_time_ms();
   CrashReporter crash_reporter_;
@@ -391,7 +380,7 @@ BlockStore& JobEngine::get_block_store() { return implementation_->resources.blo
 
 std::shared_ptr<void> JobEngine::try_reserve_request_memory(uint64_t size_bytes) {
   EngineResources& resources = implementation_->resources;
-  return resources.memory_budget.try_reserve_memory(size_bytes, resources.cache, /*is_short_lived=*/true);
+  return resources.memory_budget.try_reserve_memory(size_bytes, resources.cache);
 }
 
 bool JobEngine::is_queue_full() const { return implementation_->resources.memory_budget.is_queue_full(); }

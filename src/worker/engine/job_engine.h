@@ -53,7 +53,7 @@ struct EngineServices {
   const PeerClient& peer_client;
 };
 
-// The whole JobProgress::detail of a job whose last poll has found busy workers.
+// The whole JobProgress::detail of a job without a plan whose last poll has found busy workers.
 inline constexpr const char* kBusyWorkersDetail = "other jobs use the workers' memory";
 
 struct JobProgress {
@@ -69,6 +69,8 @@ struct JobProgress {
   uint64_t epoch = 0;
   uint64_t worker_count = 0;
   uint64_t row_count = 0;
+  uint64_t queue_position = 0;              // From 1 while the job waits for busy workers.
+  double seconds_left = 0;                  // An estimate of the time until the job ends, or 0.
   bool has_read_failure = false;            // This worker has failed to read some rows. Not sent to other workers.
   bool needs_self_check = false;            // This worker is stalled, or the store calls of its proposal or save fail.
   std::shared_ptr<const JobRecord> record;  // Null until this worker has loaded it. Not sent to other workers.

@@ -16,14 +16,6 @@ std::optional<wire::MemoryRefusal> find_memory_refusal(const MemoryBudget& budge
   return error ? std::optional(budget.encode_refusal(*error, job)) : std::nullopt;
 }
 
-void free_memory_of_ended_jobs(EngineResources& resources, const JobCache& cache) {
-  if (!cache.has_room_for_state(cache.get_capacity_bytes() / 2))
-    resources.services.object_relay.evict_unused_manifest();
-  // Every compute thread may be waiting for memory that the queued tasks of an ended job hold.
-  if (cache.has_waiting_reservation())
-    resources.event_loop.run_blocking([&task_pool = resources.task_pool] { task_pool.discard_cancelled_tasks(); });
-}
-
 }  // namespace
 
 JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, const std::string& job_id,
@@ -46,8 +38,10 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
            .is_outranked =
                [this, &resources] { return loader_->get_task_queue().is_outranked(resources.options.failure_timeout); },
            .requests_suspension =
-               [this, &admission_queue] { return !admission_queue.empty() && error_handler_.has_output_error(); },
-           .count_predecessors = [this] { return admission_.get_ticket().count_predecessors(); },
+               [this, &admission_queue] {
+                 return admission_queue.has_waiting_job() && error_handler_.has_output_error();
+               },
+           .get_queue_status = [this] { return admission_.get_ticket().get_status(); },
            .list_cached_workers = [&resources] { return resources.worker_list_cache.list_workers(); },
            .describe_rows =
                [this](const RangeSet& rows) { return loader_->get_dataset_loader().describe_rows(rows); }}),
@@ -59,7 +53,6 @@ JobHost::~JobHost() {
   TaskQueue& task_queue = loader_->get_task_queue();
   context_.resources.job_classifier.remove_job(task_queue);
   task_queue.cancel_loops();
-  loader_->get_cache().abandon_state();
   // Freeing the program's memory may take long, so a compute thread drops the last references.
   task_queue.submit_task(0, [loader = loader_, executor = std::move(executor_)] {});
 }
@@ -99,16 +92,16 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
 }
 
 void JobHost::handle_tick(Seconds elapsed) {
-  // The tick after a pause must not expire a poll that has just arrived.
-  admission_.get_ticket().advance_time(
-      std::min(elapsed, participant_.get_state().options.timeouts.get_heartbeat_interval()));
-  if (executor_) free_memory_of_ended_jobs(context_.resources, loader_->get_cache());
+  if (const JobCache& cache = loader_->get_cache();
+      executor_ && !cache.has_room_for_state(cache.get_capacity_bytes() / 2))
+    context_.resources.services.object_relay.evict_unused_manifest();
+  if (const std::optional<double> fraction = progress_.find_fraction())
+    admission_.get_ticket().record_progress(*fraction);
   update_participant([this, elapsed](Participant& participant) {
     loader_->get_definition().update_blocked_uri();
-    const uint64_t revoked_bytes = loader_->get_cache().get_revoked_state_bytes();
-    if (revoked_bytes != 0 && participant.get_state().denied_state_bytes == 0) {
-      log_info(get_job_id(), "queuing the job again, because another needs its overcommitted memory");
-      participant.requeue_job(revoked_bytes);
+    if (admission_.get_ticket().is_preempted() && !participant.get_state().denied_state_bytes) {
+      log_info(get_job_id(), "suspending the job, because an earlier one needs its memory");
+      participant.requeue_job(0);
     }
     participant.handle_tick(elapsed);
   });
@@ -121,6 +114,8 @@ std::optional<JobProgress> JobHost::get_progress() const {
                                     context_.resources.options.identity.api_address,
                                     describe_blocked_uri(*uri, context_.resources.options.failure_timeout));
   }
+  if (progress && progress->state == "running")
+    progress->seconds_left = admission_.get_ticket().get_seconds_left().value_or(0);
   if (progress) progress->has_read_failure = !error_handler_.get_policy().get_suspect_rows().empty();
   const std::optional<Error>& save_error = participant_.get_save_error();
   if (!progress || !save_error) return progress;

@@ -24,7 +24,6 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
 
   void adopt_earlier_history(ByteView history) { progress_.adopt_earlier_history(history); }
   void handle_tick(Seconds elapsed);
-  void reserve_queue_position(int64_t queue_time_ms) { admission_.get_ticket().reserve_position(queue_time_ms); }
 
   // See JobDefinition::bind_record.
   bool bind_record(uint64_t record_checksum) { return loader_->get_definition().bind_record(record_checksum); }
@@ -43,10 +42,6 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   }
   // Returns JobSummary::restart_epoch of the latest known plan, or 0.
   [[nodiscard]] uint64_t get_restart_epoch() const { return participant_.get_state().get_restart_epoch(); }
-  // Returns the queue time of the job's next host, if this member has detached because the job runs again.
-  [[nodiscard]] std::optional<int64_t> find_successor_queue_time() const {
-    return get_status() == Participant::Status::kDetached ? admission_.find_successor_queue_time() : std::nullopt;
-  }
   // Returns nothing if this worker neither plans the job nor is a member.
   [[nodiscard]] std::optional<JobProgress> get_progress() const;
 
@@ -61,7 +56,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   void perform_action(SendMessage action) { sender_.send_message(std::move(action), progress_.get_report()); }
   void perform_action(const BeginEpoch& action);
   void perform_action(PrepareStep action);
-  void perform_action(const RequestAdmission& action) { admission_.request_admission(action.job); }
+  void perform_action(const RequestAdmission& action) { admission_.request_admission(action); }
   void perform_action(const ReleaseAdmission& /*action*/) { admission_.get_ticket().release_admission(); }
   void perform_action(const RecordStatistics& action) { progress_.record_statistics(action); }
   void perform_action(const StoreOutcome& action);

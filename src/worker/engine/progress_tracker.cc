@@ -57,16 +57,21 @@ void ProgressTracker::observe_participant() {
   recorder_.set_wait_reason(preparation_stopwatch_ ? Activity::kPrepare : reason);
 }
 
+std::optional<double> ProgressTracker::find_fraction() const {
+  if (layout_.phase.empty()) return std::nullopt;
+  const double step_fraction =
+      static_cast<double>(finished_tile_count_) / static_cast<double>(std::max<size_t>(1, layout_.tiles.size()));
+  return std::lerp(layout_.progress_begin, layout_.progress_end, step_fraction);
+}
+
 std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Error>& last_error) const {
   const ParticipantState& state = participant_.get_state();
   if (!state.is_member() && !participant_.is_leaving() && participant_.get_proposer().is_idle()) return std::nullopt;
-  const double step_fraction =
-      static_cast<double>(finished_tile_count_) / static_cast<double>(std::max<size_t>(1, layout_.tiles.size()));
   // While a step is being prepared, the counts are those of the previous one. Clients compare them within a step_index.
   const uint64_t step_index = layout_.phase.empty() ? state.history.get_step_index() : step_index_;
   JobProgress progress{.state = "running",
                        .phase = report_.get_phase(),
-                       .fraction = std::lerp(layout_.progress_begin, layout_.progress_end, step_fraction),
+                       .fraction = find_fraction().value_or(0),
                        .step_index = step_index,
                        .finished_tile_count = finished_tile_count_,
                        .tile_count = layout_.tiles.size(),
@@ -82,10 +87,17 @@ std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Err
   switch (blocker.kind) {
     case PlanBlocker::Kind::kNone:
       progress.detail = participant_.describe_stall();
+      if (progress.detail.empty() && state.is_member() && state.options.is_outranked())
+        progress.detail = "jobs of a higher priority use the threads";
       return progress;
     case PlanBlocker::Kind::kWorkersBusy:
       progress.detail = kBusyWorkersDetail;
       if (blocker.is_proposer_busy) progress.detail += "; its file list has no room";
+      if (state.plan && state.plan->get_content().is_requeued())
+        progress.detail += "; it is suspended, because " + state.plan->get_content().reason();
+      progress.worker_count = 0;
+      progress.queue_position = blocker.queue.position;
+      progress.seconds_left = blocker.queue.seconds_left.value_or(0);
       break;
     case PlanBlocker::Kind::kWorkersTooSmall:
       progress.detail = "waiting for a worker with more memory: " + state.memory_survey.get_refusal()->message();

@@ -25,6 +25,8 @@ class ProgressTracker {
   void adopt_earlier_history(ByteView history);
   void record_statistics(const RecordStatistics& action) { report_.record_statistics(action.summary, action.members); }
 
+  // Returns nothing until a step has begun.
+  [[nodiscard]] std::optional<double> find_fraction() const;
   // Returns nothing if this worker neither plans the job nor is a member.
   [[nodiscard]] std::optional<JobProgress> get_progress(const std::optional<Error>& last_error) const;
   [[nodiscard]] const RunReport& get_report() const { return report_; }

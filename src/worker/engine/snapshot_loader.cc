@@ -130,8 +130,8 @@ wire::JobSummary SnapshotLoader::create_summary(const std::shared_ptr<const Inve
   summary.set_class_count(job->settings.get_class_count());
   summary.set_max_state_bytes(
       estimate_max_state_bytes(record->kind, record->parameters, *job, dataset->get_row_count()));
-  summary.set_provisional_state_bytes(estimate_provisional_state_bytes(record->kind, record->parameters, *job,
-                                                                       dataset->get_row_count(), manifest_bytes));
+  summary.set_expected_state_bytes(
+      estimate_expected_state_bytes(record->kind, record->parameters, *job, dataset->get_row_count(), manifest_bytes));
   summary.set_requested_worker_count(record->worker_count);
   summary.set_location_checksum(compute_location_checksum(*dataset));
   summary.set_reads_files(dataset->get_stored_bytes() != 0);
@@ -210,8 +210,8 @@ void SnapshotLoader::complete_snapshot(const LoadStoreSnapshot& request, bool is
         return snapshot.latest_plan->find_slot(worker.incarnation) &&
                !snapshot.overdue_workers.contains(worker.incarnation);
       });
-  // The checkpoints of a requeued job hold its categories, for which it has no memory while it is queued.
-  if (snapshot.latest_plan->get_content().is_requeued()) return;
+  snapshot.omits_checkpoints = snapshot.latest_plan->get_content().is_requeued() && !request.is_admitted;
+  if (snapshot.omits_checkpoints) return;
   if (request.needs_checkpoints && (!has_leased_member || snapshot.latest_plan->is_suspended())) {
     const auto check_size = [&](uint64_t size_bytes) {
       snapshot.job.set_min_state_bytes(std::max(snapshot.job.min_state_bytes(), size_bytes));

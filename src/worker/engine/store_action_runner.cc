@@ -34,7 +34,7 @@ void StoreActionRunner::perform_action(const LoadStoreSnapshot& action) {
         if (snapshot.has_outcome) return &Participant::finish_job;
         return [this, snapshot = std::move(snapshot),
                 record = loader.get_definition().load_record()](Participant& participant) mutable {
-          admission_.set_queue_times(snapshot, record->submission_time_ms);
+          admission_.set_rank(snapshot, *record);
           progress_.begin_planning();
           participant.handle_snapshot(snapshot);
         };

@@ -160,15 +160,6 @@ void TaskPool::start_replacement_thread(std::shared_ptr<void> scratch_memory) {
   }
 }
 
-void TaskPool::discard_cancelled_tasks() {
-  std::multimap<uint64_t, Task> tasks;  // Destroyed after the lock is released.
-  const std::lock_guard lock(mutex_);
-  for (const std::shared_ptr<QueueState>& queue : ready_queues_) {
-    if (queue->is_cancelled) tasks.merge(queue->tasks);
-  }
-  std::erase_if(ready_queues_, [](const auto& queue) { return queue->tasks.empty(); });
-}
-
 double TaskPool::get_task_seconds() const {
   const std::lock_guard lock(mutex_);
   return task_seconds_;

@@ -58,9 +58,6 @@ class TaskPool final : private Preemptor {
   // The thread holds `scratch_memory`. Does nothing at the process's thread limit.
   void start_replacement_thread(std::shared_ptr<void> scratch_memory);
 
-  // Destroys, on the calling thread, the waiting tasks of each queue on which cancel_loops was called.
-  void discard_cancelled_tasks();
-
   [[nodiscard]] double get_task_seconds() const;
 
  private:

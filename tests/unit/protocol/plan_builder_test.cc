@@ -7,11 +7,11 @@
 namespace exactsplit {
 namespace {
 
-TEST(PlanBuilderTest, RequeuedPlanRaisesMaxStateBytesToDeniedSizeAndByAtLeastAQuarter) {
+TEST(PlanBuilderTest, RequeuedPlanRaisesExpectedStateBytesToDeniedSizeAndByAtLeastAQuarter) {
   PlanPointer plan = create_plan_of_three_equal_shards();
   for (const auto& [denied_bytes, expected_bytes] : {std::pair{400, 400}, {300, 400}, {401, 500}, {900, 900}}) {
     plan = build_requeued_plan(*plan, plan->get_identity(0), denied_bytes);
-    EXPECT_EQ(plan->get_content().job().max_state_bytes(), expected_bytes);
+    EXPECT_EQ(plan->get_content().job().expected_state_bytes(), expected_bytes);
   }
 }
 

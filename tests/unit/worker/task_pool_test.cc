@@ -34,27 +34,28 @@ TEST(TaskPoolTest, RunsASmallJobBeforeTheBacklogOfALargeOne) {
   EXPECT_THAT(order, testing::ElementsAre(9, 1, 2));
 }
 
-TEST(TaskPoolTest, DiscardsOnlyCancelledTasksWhileAllThreadsWait) {
+TEST(TaskPoolTest, RunsTheTasksOfAnEndedJobFirstSoThatItsMemoryIsFreed) {
+  std::string order;
   std::latch started(1);
   std::latch released(1);
-  const auto state = std::make_shared<int>();
   {
     TaskPool pool(1);
     TaskQueue running_job(pool, std::make_shared<ActivityRecorder>(1));
     TaskQueue ended_job(pool, std::make_shared<ActivityRecorder>(1));
+    running_job.set_class({.priority = JobPriority::kHigh, .is_urgent = true});
     running_job.submit_task(0, [&] {
       started.count_down();
       released.wait();
+      EXPECT_TRUE(running_job.should_release_thread(0));
     });
     started.wait();
-    running_job.submit_task(0, [&] { ++*state; });
-    ended_job.submit_task(0, [state] { ++*state; });
+    running_job.submit_task(0, [&] { order += 'r'; });
+    ended_job.submit_task(0, [&] { order += 'e'; });
     ended_job.cancel_loops();
-    pool.discard_cancelled_tasks();
-    EXPECT_EQ(state.use_count(), 1);
     released.count_down();
+    EXPECT_TRUE(wait_until([&] { return pool.get_task_seconds() > 0; }));
   }
-  EXPECT_EQ(*state, 1);
+  EXPECT_EQ(order, "er");
 }
 
 TEST(TaskPoolTest, ReplacesABlockedThreadOnlyForUnblockedQueuesAndThenFreesItsMemory) {
