@@ -50,7 +50,7 @@ asio::awaitable<void> Connection::write_frames(std::span<const Frame> frames) {
       if (!part->empty()) buffers.push_back(asio::buffer(*part));
     }
   }
-  co_await stream_.write_buffers(buffers);
+  co_await write_buffers(buffers);
 }
 
 void Connection::log_failure(const std::exception_ptr& exception, const std::string& description) {

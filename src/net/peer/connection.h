@@ -2,6 +2,7 @@
 
 #include <array>
 #include <asio/steady_timer.hpp>
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -12,7 +13,8 @@
 
 namespace exactsplit {
 
-// What all connections of one Transport share. Only `statistics` and `tls_context` change once its threads run.
+// What all connections of one Transport share. Only `statistics`, `tls_context` and `has_urgent_job` change once its
+// threads run.
 struct TransportState {
   TransportOptions options;
   std::vector<std::string> tokens;  // All are accepted, and the first is presented.
@@ -21,6 +23,7 @@ struct TransportState {
   TransportCallbacks callbacks;
   std::mutex statistics_mutex;
   TransportStatistics statistics;
+  std::atomic<bool> has_urgent_job = false;
 };
 
 // The common part of inbound and outbound connections: framing, the handshake's deadline and statistics. Pending
@@ -39,6 +42,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   asio::awaitable<Frame> read_frame(FrameLimits limits);
   asio::awaitable<void> write_frames(std::span<const Frame> frames);
+  // Writes all of `buffers`, for write_frames.
+  virtual asio::awaitable<void> write_buffers(std::span<const asio::const_buffer> buffers) {
+    return stream_.write_buffers(buffers);
+  }
 
   // Logs `exception`: as a warning, unless it is an I/O error, which is expected whenever a peer exits.
   static void log_failure(const std::exception_ptr& exception, const std::string& description);

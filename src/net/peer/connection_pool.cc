@@ -10,6 +10,11 @@ namespace exactsplit {
 namespace {
 
 constexpr int kMaxConnectAttemptCount = 3;
+// A link that has not emptied a connection's queue for this long is the bottleneck.
+constexpr std::chrono::milliseconds kMinBacklogAge{20};
+// A bulk connection can pause after each piece.
+constexpr size_t kBulkPieceSize = size_t{256} << 10;
+constexpr size_t kBackloggedPieceSize = size_t{64} << 10;
 constexpr auto kChannelNames = std::to_array<std::string_view>({"control", "bulk", "small-job", "exchange"});
 
 }  // namespace
@@ -76,6 +81,7 @@ class ConnectionPool::OutboundConnection final : public Connection {
     co_await establish_connection();
     is_established_ = true;
     spawn_coroutine(wait_for_close());
+    backlog_time_ = BulkThrottle::Clock::now();
     while (!queue_.empty()) {
       std::vector<Frame> batch = take_batch();
       co_await write_frames(batch);
@@ -83,9 +89,34 @@ class ConnectionPool::OutboundConnection final : public Connection {
       if (queue_.empty() && !is_closed_) {
         idle_timer_.expires_after(state_.options.idle_timeout);
         co_await idle_timer_.async_wait(asio::as_tuple);
+        backlog_time_ = BulkThrottle::Clock::now();
       }
     }
     close_connection();
+  }
+
+  asio::awaitable<void> write_buffers(std::span<const asio::const_buffer> buffers) override {
+    const bool may_pause = pool_.channel_ == Channel::kBulk && is_established_;
+    return may_pause ? write_pieces({buffers.begin(), buffers.end()}) : stream_.write_buffers(buffers);
+  }
+
+  asio::awaitable<void> write_pieces(std::vector<asio::const_buffer> buffers) {
+    for (auto buffer = buffers.begin(); buffer != buffers.end();) {
+      const auto now = BulkThrottle::Clock::now();
+      const bool is_backlogged = now - backlog_time_ >= kMinBacklogAge;
+      if (is_backlogged && state_.has_urgent_job && pool_.throttle_.should_pause(now)) {
+        asio::steady_timer timer(pool_.context_, BulkThrottle::kPauseDuration);
+        co_await timer.async_wait();
+        continue;
+      }
+      std::vector<asio::const_buffer> piece;
+      for (size_t size = is_backlogged ? kBackloggedPieceSize : kBulkPieceSize; size != 0 && buffer != buffers.end();) {
+        const size_t part_size = piece.emplace_back(asio::buffer(*buffer, size)).size();
+        size -= part_size;
+        if ((*buffer += part_size).size() == 0) ++buffer;
+      }
+      co_await stream_.write_buffers(piece);
+    }
   }
 
   // The receiver sends nothing after its hello, so the read completes only when the connection fails.
@@ -146,6 +177,7 @@ class ConnectionPool::OutboundConnection final : public Connection {
   const WorkerIdentity peer_;
   asio::steady_timer idle_timer_;  // Cancelled to signal a new frame.
   FrameQueue queue_;
+  BulkThrottle::Clock::time_point backlog_time_;  // When the connection was last idle.
   const int attempt_count_;
   bool is_established_ = false;
   bool is_closed_ = false;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "net/peer/bulk_throttle.h"
 #include "net/peer/connection.h"
 #include "net/peer/frame_queue.h"
 
@@ -25,6 +26,7 @@ class ConnectionPool {
   TransportState& state_;
   asio::io_context& context_;
   const Channel channel_;
+  BulkThrottle throttle_;
   std::map<Incarnation, std::shared_ptr<OutboundConnection>> connections_;
 };
 

@@ -136,6 +136,8 @@ void Transport::send_frame(const WorkerIdentity& peer, Channel channel, Bytes he
              });
 }
 
+void Transport::set_urgent_job(bool has_urgent_job) { implementation_->state.has_urgent_job = has_urgent_job; }
+
 void Transport::flush_frames(std::chrono::milliseconds timeout) const {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (get_statistics().sent_frame_count < implementation_->queued_frame_count &&

@@ -68,6 +68,9 @@ class Transport {
   void send_frame(const WorkerIdentity& peer, Channel channel, Bytes header, Bytes payload, uint64_t flow_id = 0,
                   std::shared_ptr<void> charge = nullptr);
 
+  // While this is set, bulk connections on a saturated link pause for up to half of the time.
+  void set_urgent_job(bool has_urgent_job);
+
   // Waits until the writes of all earlier frames have begun, which completes small ones. If a frame was ever dropped,
   // it waits for the whole `timeout`.
   void flush_frames(std::chrono::milliseconds timeout) const;

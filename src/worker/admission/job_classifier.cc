@@ -32,6 +32,7 @@ void JobClassifier::classify_jobs() {
                            (job_class.priority == JobPriority::kHigh && !are_all_high));
     if (job_class.is_urgent) scratch_bytes = std::max(scratch_bytes, job.scratch_bytes);
   }
+  transport_.set_urgent_job(scratch_bytes != 0);
   if (scratch_bytes == 0 || scratch_bytes > reserved_bytes_) {
     const uint64_t thread_count =
         scratch_bytes == 0

@@ -38,7 +38,7 @@ struct EngineResources {
   WorkerListCache worker_list_cache{services.worker_directory, event_loop, options.failure_timeout};
   ActivityArchive activity_archive{memory_budget.get_thread_count()};
   TaskPool task_pool{memory_budget.get_thread_count(), 3 * options.failure_timeout};
-  JobClassifier job_classifier{task_pool, memory_budget, cache};
+  JobClassifier job_classifier{task_pool, memory_budget, cache, services.transport};
   BlockedInputMonitor blocked_input_monitor{task_pool, memory_budget, cache, options.failure_timeout};
 };
 
