@@ -55,9 +55,7 @@ def create_long_categorical_job(worker, directory):
 
 
 @pytest.mark.parametrize("is_validation_cached", [False, True])
-def test_long_job_waits_for_overcommitted_memory_of_blocked_job(
-    deployment, file_faults, tmp_path, is_validation_cached
-):
+def test_long_job_waits_for_memory_of_blocked_job(deployment, file_faults, tmp_path, is_validation_cached):
     reference_worker = deployment.start_worker("--pool", "other")
     blocked_job = create_manifest_job(reference_worker, tmp_path / "blocked.parquet", 3000)
     long_job = create_long_categorical_job(reference_worker, tmp_path)
@@ -72,7 +70,7 @@ def test_long_job_waits_for_overcommitted_memory_of_blocked_job(
             # Unblocks only the long job's files.
             (tmp_path / "pattern").symlink_to("*/blocked.parquet")
             (tmp_path / "pattern").rename(file_faults.directory / "blocked_read")
-            assert wait_for_detail(worker, job_paths[0], "still hold the worker's memory")
+            assert wait_for_detail(worker, job_paths[0], "state needs more memory than the other jobs leave")
             worker.run_job(deployment.generate_job())
         results = [worker.wait_for_result(job_path) for job_path in job_paths]
     assert results == [reference_worker.run_job(job) for job in (long_job, blocked_job)]

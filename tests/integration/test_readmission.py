@@ -10,7 +10,7 @@ from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET, REQUESTS_PER_READ
 from support.jobs import create_job, create_table
 from support.program import wait_until
-from test_memory_overcommit import create_wide_categorical_job, start_long_job
+from test_state_growth import create_file_job, create_wide_categorical_job, start_long_job
 
 
 @pytest.fixture
@@ -62,7 +62,7 @@ def block_requests(proxy):
     return release_event
 
 
-def test_small_job_passes_provisionally_admitted_job(proxy, deployment):
+def test_small_job_passes_blocked_categorical_job(proxy, deployment):
     worker = deployment.start_worker()
     job = upload_categorical_job(proxy, deployment, worker, 0)
     job["categorical"] = job["categorical"][:40]
@@ -92,18 +92,16 @@ def test_requeued_job_precedes_later_long_job(proxy, deployment, is_requeued_bef
     if not is_requeued_before_cancellation:
         worker.request_document(later_job_path + "?wait_ms=8000")  # Gives it the time to take the memory.
         release_event.set()
-        wait_until(lambda: count_plans(deployment, later_job_path) > 0)
-        assert worker.request_document(job_path)["state"] == "succeeded"
-    worker.wait_for_result(job_path)
+    worker.wait_for_result(job_path)  # The later job never ends.
     worker.wait_for_worker_count(later_job_path, 1)
 
 
 @pytest.mark.parametrize("worker_count", [1, 3])
 def test_restarted_job_precedes_later_long_job(proxy, deployment, worker_count):
     worker, *_ = [deployment.start_worker("--failure-timeout", "30s") for _ in range(worker_count)]
-    job = create_wide_categorical_job(deployment, 0)
+    job = create_file_job("unused", [f"x{index}" for index in range(2000)])  # Its bin edges leave no room.
     # The label has undeclared values.
-    proxy.put_table("input/a.parquet", pa.table(dict.fromkeys([*job["features"], "y"], np.arange(100_000) % 4)))
+    proxy.put_table("input/a.parquet", pa.table(dict.fromkeys([*job["features"], "y"], np.arange(5000) % 4)))
     job = pin_s3_input(worker, job)
     first_run_event, second_run_event = threading.Event(), threading.Event()
 
@@ -145,7 +143,7 @@ def test_restarted_job_succeeds_without_a_failure_timeout(proxy, deployment):
     assert worker.request_document(job_path + "/report")["epochs"] >= 3
 
 
-def test_provisionally_admitted_job_replaces_member_that_cannot_read(proxy, deployment):
+def test_categorical_job_beside_long_job_replaces_member_that_cannot_read(proxy, deployment):
     for region in ["us-east-1", "us-east-2"]:  # The region in a request's signature identifies the worker.
         deployment.environment["AWS_REGION"] = region
         worker = deployment.start_worker()

@@ -77,8 +77,12 @@ std::vector<std::string> AdmissionQueue::list_decidable_jobs() {
   return job_ids;
 }
 
-bool AdmissionQueue::has_waiting_job() const {
-  return std::ranges::any_of(claims_, [](const Claim& claim) { return claim.job && !claim.commitment; });
+std::vector<std::string> AdmissionQueue::list_waiting_jobs() const {
+  std::vector<std::string> job_ids;
+  for (const Claim& claim : claims_) {
+    if (claim.job && !claim.commitment) job_ids.push_back(claim.job_id);
+  }
+  return job_ids;
 }
 
 void AdmissionQueue::update_promotion(Claim& claim, Seconds elapsed) {

@@ -27,7 +27,7 @@ class AdmissionQueue {
   void advance_time(Seconds elapsed);
   // Returns the entitled jobs whose polls await a decision, in their order.
   [[nodiscard]] std::vector<std::string> list_decidable_jobs();
-  [[nodiscard]] bool has_waiting_job() const;
+  [[nodiscard]] std::vector<std::string> list_waiting_jobs() const;
 
  private:
   friend class AdmissionTicket;

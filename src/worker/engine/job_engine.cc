@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "common/io_task_runner.h"
 #include "common/release.h"
@@ -28,7 +29,7 @@ class JobEngine::Implementation {
         scanner_(
             services, resources.options.identity, resources.memory_budget,
             [this](const JobRecord& record) { adopt_job(record.id, record.checksum, /*is_new=*/false); },
-            [this](const std::string& job_id) { stop_job_if_finished(job_id); }) {
+            [this](const std::vector<std::string>& job_ids) { stop_finished_waiting_jobs(job_ids); }) {
     TemporaryFilePool::get_instance().set_disk_limit(resources.options.disk_limit);
     file_memo_memory_limit = resources.options.memory_limit;
     limit_io_thread_memory(resources.options.memory_limit);
@@ -167,13 +168,18 @@ class JobEngine::Implementation {
   }
 
   // A job behind others rarely reads its outcome. This worker's reply to its next poll tells its proposer. Thread-safe.
-  void stop_job_if_finished(const std::string& job_id) {
-    resources.event_loop.post_event([this, job_id] {
-      if (!hosts_.contains(job_id)) return;
-      resources.event_loop.run_blocking([this, job_id] {
-        if (load_stored_state(job_id) == StoredState::kFinished) stop_job(job_id);
-      });
-    });
+  void stop_finished_waiting_jobs(const std::vector<std::string>& unfinished_job_ids) {
+    resources.event_loop.post_event(
+        [this, listed_ids = std::set(unfinished_job_ids.begin(), unfinished_job_ids.end())] {
+          std::vector<std::string> job_ids = admission_queue_.list_waiting_jobs();
+          std::erase_if(job_ids, [&](const std::string& job_id) { return listed_ids.contains(job_id); });
+          if (job_ids.empty()) return;
+          resources.event_loop.run_blocking([this, job_ids = std::move(job_ids)] {
+            for (const std::string& job_id : job_ids) {
+              if (load_stored_state(job_id) == StoredState::kFinished) stop_job(job_id);
+            }
+          });
+        });
   }
 
   [[nodiscard]] bool exceeds_failure_timeout(const Stopwatch& age) const {

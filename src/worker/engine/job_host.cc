@@ -39,7 +39,7 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
                [this, &resources] { return loader_->get_task_queue().is_outranked(resources.options.failure_timeout); },
            .requests_suspension =
                [this, &admission_queue] {
-                 return admission_queue.has_waiting_job() && error_handler_.has_output_error();
+                 return error_handler_.has_output_error() && !admission_queue.list_waiting_jobs().empty();
                },
            .get_queue_status = [this] { return admission_.get_ticket().get_status(); },
            .list_cached_workers = [&resources] { return resources.worker_list_cache.list_workers(); },

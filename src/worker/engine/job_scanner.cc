@@ -29,12 +29,12 @@ constexpr uint64_t kMaxSmallRecordBytes = uint64_t{32} << 10;
 
 JobScanner::JobScanner(EngineServices services, WorkerIdentity identity, MemoryBudget& memory_budget,
                        std::function<void(const JobRecord&)> adopt_job,
-                       std::function<void(const std::string&)> check_job)
+                       std::function<void(const std::vector<std::string>&)> handle_listing)
     : services_(services),
       identity_(std::move(identity)),
       memory_budget_(memory_budget),
       adopt_job_(std::move(adopt_job)),
-      check_job_(std::move(check_job)),
+      handle_listing_(std::move(handle_listing)),
       thread_([this](const std::stop_token& stop_token) { run_scans(stop_token); }) {}
 
 void JobScanner::run_scans(const std::stop_token& stop_token) {
@@ -67,11 +67,8 @@ void JobScanner::scan_jobs() {
   const std::vector<std::string> job_ids = services_.job_store.list_unfinished_jobs();
   scan_time_ = std::chrono::steady_clock::now();
   if (!job_ids.empty()) services_.worker_directory.mark_busy();
-  std::erase_if(scan_counts_, [&](const auto& entry) {
-    const bool is_unlisted = std::ranges::count(job_ids, entry.first) == 0;
-    if (is_unlisted) check_job_(entry.first);
-    return is_unlisted;
-  });
+  handle_listing_(job_ids);
+  std::erase_if(scan_counts_, [&](const auto& entry) { return std::ranges::count(job_ids, entry.first) == 0; });
   for (const std::string& job_id : job_ids) ++scan_counts_[job_id];
   const auto try_job = [&](size_t index, const auto& function) {
     const std::string& job_id = job_ids[index];

@@ -21,10 +21,11 @@ class MemoryBudget;
 // scans every second. All intervals grow while the store throttles requests.
 class JobScanner {
  public:
-  // `adopt_job` is called on the scanner's thread, and so is `check_job`, for each job that only the previous scan has
-  // listed. `memory_budget` must outlive the scanner.
+  // `adopt_job` is called on the scanner's thread, and so is `handle_listing`, with each scan's unfinished jobs.
+  // `memory_budget` must outlive the scanner.
   JobScanner(EngineServices services, WorkerIdentity identity, MemoryBudget& memory_budget,
-             std::function<void(const JobRecord&)> adopt_job, std::function<void(const std::string&)> check_job);
+             std::function<void(const JobRecord&)> adopt_job,
+             std::function<void(const std::vector<std::string>&)> handle_listing);
 
  private:
   struct ScannedJob {
@@ -47,7 +48,7 @@ class JobScanner {
   WorkerIdentity identity_;
   MemoryBudget& memory_budget_;
   std::function<void(const JobRecord&)> adopt_job_;
-  std::function<void(const std::string&)> check_job_;
+  std::function<void(const std::vector<std::string>&)> handle_listing_;
   size_t rank_ = 0;
   bool is_first_scan_ = true;
   std::chrono::steady_clock::time_point scan_time_;  // When the current scan had listed its jobs.

@@ -85,7 +85,7 @@ def create_wide_categorical_job(deployment, large_column_count):
 
 
 @pytest.mark.parametrize("worker_count", [1, 3])
-def test_job_that_exceeds_provisional_admission_is_admitted_again(deployment, worker_count):
+def test_job_that_outgrows_its_admission_passes_long_job(deployment, worker_count):
     job = create_wide_categorical_job(deployment, 2)
     with contextlib.ExitStack() as stack:
         workers = [stack.enter_context(deployment.start_checked_worker(512)) for _ in range(worker_count)]
@@ -93,7 +93,6 @@ def test_job_that_exceeds_provisional_admission_is_admitted_again(deployment, wo
         long_job_path = start_long_job(deployment, worker, 2000, 10, worker_count)
         job_path = worker.submit_job(job, worker_count=worker_count)
         policy = worker.wait_for_result(job_path)
-        assert worker.request_document(job_path + "/report")["epochs"] > 1
         assert worker.request_document(long_job_path)["state"] == "running"
         worker.request_document(long_job_path + "/cancel", b"")
     (deployment.directory / "control").mkdir()
@@ -107,7 +106,7 @@ def test_jobs_whose_categories_do_not_fit_beside_long_job_wait_within_limit(depl
         long_job_path = start_long_job(deployment, worker, 3000, 10)
         job_paths = [worker.submit_job(job | {"tree": {"max_depth": depth}}) for depth in (1, 2, 3)]
         plan_directories = [deployment.store / job_path.removeprefix("/v1/") / "plans" for job_path in job_paths]
-        # A job with 4 plans has exceeded two provisional admissions.
+        # A job with 4 plans has outgrown two admissions.
         wait_until(lambda: any(len(list(directory.glob("*"))) >= 4 for directory in plan_directories))
         wait_until(lambda: all(worker.request_document(job_path)["state"] == "queued" for job_path in job_paths))
         worker.request_document(long_job_path + "/cancel", b"")
@@ -121,8 +120,8 @@ def test_small_jobs_pass_job_that_waits_for_long_job(deployment, worker_count):
     with contextlib.ExitStack() as stack:
         workers = [stack.enter_context(deployment.start_checked_worker(256)) for _ in range(worker_count)]
         worker = workers[-1]
-        long_job_path = start_long_job(deployment, worker, 20, 20, worker_count)
-        queued_job_path = worker.submit_job(create_long_job(deployment, 20, 20))
+        long_job_path = start_long_job(deployment, worker, 1000, 20, worker_count)
+        queued_job_path = worker.submit_job(create_long_job(deployment, 1000, 20))
         assert worker.request_document(queued_job_path + "?wait_ms=2000")["state"] == "queued"
         job_paths = [worker.submit_job(job) for _ in range(3)]
         assert len({worker.wait_for_result(job_path) for job_path in job_paths}) == 1
@@ -178,7 +177,7 @@ def test_concurrent_jobs_with_long_categories_stay_within_limit(deployment):
 
 
 @pytest.mark.parametrize("small_job_count", [1, 4])
-def test_overcommitted_jobs_stay_within_limit_beside_long_job_with_large_state(deployment, small_job_count):
+def test_small_jobs_stay_within_limit_beside_long_job_with_large_state(deployment, small_job_count):
     column = pa.array([f"{index:0300}" for index in range(60_000)])
     job = create_categorical_job(deployment, {f"c{index}": column for index in range(3)})
     job["types"] = dict.fromkeys(job["categorical"], "text")
