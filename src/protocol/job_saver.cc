@@ -47,6 +47,18 @@ void JobSaver::advance_time() {
   if (state_.is_root() && !is_storing_checkpoints_) store_checkpoints_when_due();
 }
 
+StoreCheckpoints JobSaver::create_checkpoints(bool includes_tiles) const {
+  const JobHistory& history = state_.history;
+  StoreCheckpoints checkpoints{history.get_decisions()};
+  if (includes_tiles && !history.get_finished_tiles().empty() &&
+      count_bytes(history.get_entries()) <= get_max_tile_checkpoint_bytes(*state_.plan)) {
+    checkpoints.tiles = std::make_shared<wire::TileCheckpoint>();
+    *checkpoints.tiles->mutable_finished_tiles() = encode_range_set(history.get_finished_tiles());
+    *checkpoints.tiles->mutable_entries() = encode_entries(history.get_entries());
+  }
+  return checkpoints;
+}
+
 void JobSaver::store_checkpoints_when_due() {
   const Timeouts timeouts = state_.get_timeouts();
   const JobHistory& history = state_.history;
@@ -57,13 +69,9 @@ void JobSaver::store_checkpoints_when_due() {
   const Seconds interval = counts.second == 0 ? timeouts.failure / 2 : timeouts.get_checkpoint_interval();
   if (counts <= stored_counts_ || state_.now - checkpoint_time_ < interval) return;
   checkpoint_time_ = state_.now;
-  StoreCheckpoints action{history.get_decisions()};
-  if (const uint64_t size_bytes = count_bytes(history.get_entries());
-      counts.second != 0 && size_bytes <= get_max_tile_checkpoint_bytes(*state_.plan)) {
-    const auto tiles = std::make_shared<wire::TileCheckpoint>();
-    *tiles->mutable_finished_tiles() = encode_range_set(history.get_finished_tiles());
-    *tiles->mutable_entries() = encode_entries(history.get_entries());
-    action.tiles = tiles;
+  StoreCheckpoints action = create_checkpoints(/*includes_tiles=*/counts.second != 0);
+  if (action.tiles) {
+    const uint64_t size_bytes = count_bytes(history.get_entries());
     next_tile_checkpoint_time_ = state_.now + std::max(static_cast<double>(size_bytes) / kTileCheckpointBytesPerSecond,
                                                        (state_.now - step_start_time_) * kTileCheckpointIntervalPerAge);
   }

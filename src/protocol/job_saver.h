@@ -18,6 +18,8 @@ class JobSaver {
   // Stores the error if it is due, and on the root the new decisions and finished tiles. A short job writes no
   // checkpoint. There is one write at a time, and its rate does not depend on the number of members.
   void advance_time();
+  // Returns the decisions, and with `includes_tiles` the finished tiles unless they are too large.
+  [[nodiscard]] StoreCheckpoints create_checkpoints(bool includes_tiles) const;
   void handle_checkpoints_stored() { is_storing_checkpoints_ = false; }
   // Call it repeatedly once this member holds the last decision. Every member does, so each takes its turn to store the
   // output if those before it cannot.

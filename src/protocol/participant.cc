@@ -25,6 +25,9 @@ ActionQueue Participant::take_actions() {
   if (status_ == Status::kActive && sequencer_ && sequencer_->is_complete()) saver_.store_output_when_due();
   for (Action& action : state_.actions) {
     if (auto* send = std::get_if<SendMessage>(&action)) send->message.set_job_id(state_.options.job_id);
+    // The members forget the job when they learn such a plan.
+    if (auto* store = std::get_if<StorePlan>(&action); store != nullptr && store->plan->get_content().is_requeued())
+      store->checkpoints = saver_.create_checkpoints(/*includes_tiles=*/state_.is_root());
   }
   return std::exchange(state_.actions, {});
 }

@@ -50,7 +50,7 @@ def test_high_priority_suspends_job_that_fills_the_memory_which_then_resumes(dep
         text = "".join(message for message in messages if job_path.rpartition("/")[2] in message)
         # A member prepares the first step before it learns the decisions.
         resumed_indices = set(map(int, re.findall(r"step_index=(\d+) begins", text))) - {0}
-        assert min(resumed_indices) >= step_index - 1
+        assert min(resumed_indices) >= step_index
     deployment.memory_limit, deployment.thread_count = "2GiB", 4
     assert deployment.start_worker("--pool", "other").run_job(job) == policy
 
@@ -60,7 +60,10 @@ def test_listing_shows_state_priority_position_and_time_left(deployment):
     job = create_wide_job(deployment, 10**7)
     running_path = worker.submit_job(job, priority="high")
     worker.wait_for_worker_count(running_path, 1)
-    job_paths = [worker.submit_job(job, priority=priority) for priority in ("low", "normal", "normal", "high")]
+    job_paths = []
+    for priority in "low", "normal", "normal", "high":
+        job_paths.append(worker.submit_job(job, priority=priority))
+        wait_for_progress(worker, job_paths[-1], lambda progress: progress["queue_position"])
     for job_path, position in zip(job_paths, (4, 2, 3, 1), strict=True):
         wait_for_progress(
             worker,

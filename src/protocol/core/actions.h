@@ -172,16 +172,17 @@ struct ListWorkers {
   double max_age_seconds = 0;
 };
 
-// Put the plan if its epoch has none. Reply: handle_plan_stored.
-struct StorePlan {
-  PlanPointer plan;
-};
-
 // Store those of `decisions` that the store lacks, and then `tiles`. Reply, also after a failure:
 // handle_checkpoints_stored.
 struct StoreCheckpoints {
   DecisionLog decisions;
   std::shared_ptr<wire::TileCheckpoint> tiles;  // Of the step that follows `decisions`. May be null.
+};
+
+// Put the plan if its epoch has none. Reply: handle_plan_stored.
+struct StorePlan {
+  PlanPointer plan;
+  std::optional<StoreCheckpoints> checkpoints;  // To be stored first, if that is possible.
 };
 
 // Read the stored tiles of the step that follows `decisions`. Reply, with no tile after a failure:

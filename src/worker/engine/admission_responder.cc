@@ -38,7 +38,7 @@ AdmissionResponder::AdmissionResponder(HostContext& context, AdmissionQueue& que
       ticket_(context.get_job_id(), queue, context.loader->get_cache()) {}
 
 AdmissionResponder::~AdmissionResponder() {
-  if (ticket_.is_member() && context_.participant.get_status() != Participant::Status::kFinished &&
+  if (context_.participant.get_status() != Participant::Status::kFinished &&
       keeps_queue_position(context_.get_state().plan))
     ticket_.keep_rank();
 }

@@ -15,7 +15,7 @@ class AdmissionResponder {
   // The arguments must outlive the responder.
   AdmissionResponder(HostContext& context, AdmissionQueue& queue, JobErrorHandler& error_handler);
 
-  // A member of a job that is suspended only to run again keeps its rank for the job's next host.
+  // A job that is suspended only to run again keeps its rank for its next host.
   ~AdmissionResponder();
 
   void request_admission(const RequestAdmission& request);

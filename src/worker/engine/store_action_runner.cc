@@ -61,6 +61,11 @@ void StoreActionRunner::perform_action(const StorePlan& action) {
        &job_store = context_.resources.services.job_store](JobLoader& loader) -> Reply {
         // The put of an existing plan only reads.
         if (is_probe) loader.get_recovery_store().probe_plan_write();
+        try {
+          if (action.checkpoints) loader.get_recovery_store().store_checkpoints(*action.plan, *action.checkpoints);
+        } catch (const Error& error) {
+          log_warning(loader.get_job_id(), "checkpoint skipped: {}", error.what());
+        }
         const PlanPointer plan = loader.get_snapshot_loader().store_plan(action.plan);
         // A cancellation by release 0.4 does not abort the output, and reaches only the members of a stored plan.
         if (plan->get_epoch() == 1 && get_program_traits(loader.get_definition().load_record()->kind).writes_output &&
