@@ -1,6 +1,6 @@
 """Times searches that reuse histograms, and compares each policy with that of a search that counts all rows.
 
-The job needs `payoffs`, and a tree with splits at depth 4. Without --cluster, it starts workers on this machine.
+The job needs `payoffs`, and a tree with splits below the root. Without --cluster, it starts workers on this machine.
 
 Example:
     python bench/histogram_reuse.py job.json --workers 8 --threads 2 --memory-limit 1GiB
@@ -77,9 +77,9 @@ class Client:
         return results[0][0]
 
     def edit_split(self, policy: bytes) -> Job:
-        """Return the job of `policy` in which the first node at depth 3 with a split child gets that child's rule."""
+        """Return the job of `policy` in which a node at depth 3, or else above, gets the rule of its child."""
         splits = {node["id"]: node["split"] for node in json.loads(policy)["nodes"]}
-        child_id = next(node_id for node_id in range(16, 32) if splits.get(node_id))
+        child_id = max(node_id for node_id in range(2, 32) if splits.get(node_id))
         policy_path, job_path = self.directory / "policy.json", self.directory / f"{uuid.uuid4().hex}.json"
         policy_path.write_bytes(policy)
         self.run_client("init", "--from", policy_path, "--regrow", child_id // 2, "--output", job_path)
@@ -105,7 +105,7 @@ def measure_sequence(client: Client, base_job: Job) -> None:
     policy = client.measure_searches("First", job)
     client.measure_searches("Another payoff", change_payoff(job, 1))
     client.measure_searches("One level less", job | {"tree": job["tree"] | {"max_depth": job["tree"]["max_depth"] - 1}})
-    client.measure_searches("A split at depth 3 edited", client.edit_split(policy))
+    client.measure_searches("One split edited", client.edit_split(policy))
     job = select_new_rows(base_job)
     client.measure_searches(f"{VARIANT_COUNT} payoffs at once", *(change_payoff(job, n) for n in range(VARIANT_COUNT)))
 
@@ -121,6 +121,7 @@ def main() -> int:
     parser.add_argument("--criterion", help="replaces the job's")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--skip-checks", action="store_true", help="omits the searches without reuse")
+    parser.add_argument("--skip-preparation", action="store_true", help="as for generated rows, or prepared ones")
     arguments = parser.parse_args()
     job = json.loads(arguments.job.read_text())
     paths = job["input"]["paths"]
@@ -139,7 +140,8 @@ def main() -> int:
         if "manifest" not in job:
             job["manifest"] = client.run_client("manifest", "freeze", client.write_job(job)).decode().strip()
             job.pop("max_bins", None)
-        client.run_client("prepare", client.write_job(job))
+        if not arguments.skip_preparation:
+            client.run_client("prepare", client.write_job(job))
         print("| Search | Seconds | Without reuse | Histograms reused | Input MB | Block MB | Phases |")
         print("|---" * 7 + "|")
         for _ in range(arguments.repeats):

@@ -7,6 +7,7 @@
 #include "common/hash.h"
 #include "input/dataset.h"
 #include "jobs/checks/constant_allocation.h"
+#include "jobs/reuse/cached_step.h"
 #include "model/job.h"
 #include "scoring/randomization/confounding.h"
 #include "shard/row_classes.h"
@@ -108,7 +109,12 @@ class ColumnCheckStep final : public Step {
 }  // namespace
 
 std::unique_ptr<Step> ColumnCheck::create_step(const JobContext& context, ProgressRange progress) const {
-  return column_names.empty() ? nullptr : std::make_unique<ColumnCheckStep>(context, *this, progress);
+  if (column_names.empty()) return nullptr;
+  ByteWriter description;
+  for (const std::string& name : column_names)
+    description.write_string(context.dataset->encode_column_rules(name, /*has_categories=*/true));
+  return create_cached_step(std::make_unique<ColumnCheckStep>(context, *this, progress), context,
+                            description.take_bytes());
 }
 
 void ColumnCheck::check_decision(const ResultEntries& decision, std::string_view option) const {

@@ -25,10 +25,17 @@ CountingClaim::~CountingClaim() {
   registry_->claims.erase(this);
 }
 
-void CountingClaim::renew_claim(bool is_counting, Clock::time_point now) {
+void CountingClaim::renew_claim(bool is_ready, Clock::time_point now) {
   const std::scoped_lock lock(registry_->mutex);
-  is_counting_ = is_counting;
+  is_ready_ = is_ready;
   expiry_time_ = now + kTimeout;
+}
+
+void CountingClaim::begin_claim() {
+  const std::scoped_lock lock(registry_->mutex);
+  if (expiry_time_ != Clock::time_point::min()) return;
+  is_ready_ = true;
+  expiry_time_ = Clock::now() + kTimeout;
 }
 
 std::vector<std::shared_ptr<const ClaimedHistograms>> CountingClaim::list_preceding_claims(
@@ -39,7 +46,7 @@ std::vector<std::shared_ptr<const ClaimedHistograms>> CountingClaim::list_preced
     const std::string& other_id = other->context_.job_id;
     const int priority_lead = get_priority_level(other->context_.priority) - get_priority_level(context_.priority);
     if (other_id == context_.job_id || priority_lead < 0 || now >= other->expiry_time_) continue;
-    if (other->is_counting_ || priority_lead > 0 || other_id < context_.job_id) preceding.push_back(other->histograms_);
+    if (other->is_ready_ || priority_lead > 0 || other_id < context_.job_id) preceding.push_back(other->histograms_);
   }
   return preceding;
 }

@@ -16,8 +16,8 @@ struct ClaimedHistograms {
 };
 
 // Tells the other jobs on this worker what a step counts, so that they can wait for its histograms. A job may wait for
-// one of at least its priority that counts, or that is about to and comes first by priority and id. A job that counts
-// waits for none, so waits form no cycle. Thread-safe.
+// one of at least its priority that is ready to count, or that comes first by priority and id. A job that waits is not
+// ready, so no cycle of waits lasts. Thread-safe.
 class CountingClaim {
  public:
   using Clock = std::chrono::steady_clock;
@@ -31,7 +31,9 @@ class CountingClaim {
   ~CountingClaim();
 
   // Call it with each task of the step. Other jobs ignore the claim until then.
-  void renew_claim(bool is_counting, Clock::time_point now = Clock::now());
+  void renew_claim(bool is_ready, Clock::time_point now = Clock::now());
+  // Begins the claim as ready, unless it has begun. Of two steps that then list claims, at least one sees the other.
+  void begin_claim();
 
   // Returns the claims that this job may wait for.
   [[nodiscard]] std::vector<std::shared_ptr<const ClaimedHistograms>> list_preceding_claims(
@@ -44,7 +46,7 @@ class CountingClaim {
   std::shared_ptr<const ClaimedHistograms> histograms_;
   std::shared_ptr<Registry> registry_;
   // Guarded by the registry's mutex.
-  bool is_counting_ = false;
+  bool is_ready_ = false;
   Clock::time_point expiry_time_ = Clock::time_point::min();
 };
 

@@ -116,11 +116,17 @@ void HistogramStep::pin_parents(const TileTask& task, TileLookup& lookup) {
   }
 }
 
-// Waiting pays if it halves this step's work, and the other step does not read far more columns.
 bool HistogramStep::awaits_other_job(std::span<const TileTask> tasks) {
   if (!claim_) return false;
-  claim_->renew_claim(/*is_counting=*/false);
-  std::vector<std::shared_ptr<const ClaimedHistograms>> claims = claim_->list_preceding_claims();
+  claim_->begin_claim();
+  const bool should_wait = is_mostly_claimed(*claim_, tasks);
+  claim_->renew_claim(/*is_ready=*/!should_wait);
+  return should_wait;
+}
+
+// Waiting pays if it halves this step's work, and the other steps do not read far more columns.
+bool HistogramStep::is_mostly_claimed(const CountingClaim& own_claim, std::span<const TileTask> tasks) const {
+  std::vector<std::shared_ptr<const ClaimedHistograms>> claims = own_claim.list_preceding_claims();
   std::erase_if(claims, [&](const auto& claim) { return claim->columns.size() > 2 * input_.columns.size(); });
   if (claims.empty()) return false;
   double cell_count = 0;
@@ -147,7 +153,7 @@ Bytes HistogramStep::compute_partial(const TileTask& task, RowRange shard) {
 }
 
 std::unique_ptr<PartialBuilder> HistogramStep::create_builder(const TileTask& task) {
-  if (claim_) claim_->renew_claim(/*is_counting=*/true);
+  if (claim_) claim_->renew_claim(/*is_ready=*/true);
   const TileWork work = plan_work(task);
   return counter_.create_builder(
       get_columns(work.columns),
@@ -193,7 +199,7 @@ Bytes HistogramStep::merge_partials(const TileTask& task, std::span<const ByteVi
 }
 
 TileResult HistogramStep::finalize_tile(const TileTask& task, std::span<const ByteView> partials) {
-  if (claim_) claim_->renew_claim(/*is_counting=*/true);
+  if (claim_) claim_->renew_claim(/*is_ready=*/true);
   const TileWork work = plan_work(task);
   std::vector<ByteView> histograms(partials.begin(), partials.end());
   const std::vector<uint64_t> sums = take_column_sums(histograms, work.has_column_sums ? work.columns.size() : 0);

@@ -63,6 +63,7 @@ class HistogramStep : public Step, public BlockLoading {
   [[nodiscard]] std::vector<uint32_t> list_counted_nodes(uint32_t tile_index, const TileWork& work) const;
   [[nodiscard]] TileFinalizer create_finalizer(uint32_t tile_index);
   [[nodiscard]] ResultKey get_column_sum_key(size_t column_index) const;
+  [[nodiscard]] bool is_mostly_claimed(const CountingClaim& own_claim, std::span<const TileTask> tasks) const;
   void look_up_histograms(const TileTask& task, TileLookup& lookup);
   void look_up_column_sums(const TileTask& task, TileLookup& lookup) const;
   void pin_parents(const TileTask& task, TileLookup& lookup);

@@ -109,13 +109,15 @@ const char* const kJobPatches = R"([
   [{"weight_column": null}, {"weight_column": "weight"}],
   [{"treatment": {"strata": null}}, {"treatment": {"strata": "region"}}],
   [{"missing_values": null}, {"missing_values": {"*": ["3"]}}, {"missing_values": {"a": ["3"]}}],
+  [{"treatment": {"check_columns": null}}, {"treatment": {"check_columns": ["echo"]}},
+   {"treatment": {"check_columns": ["noise"]}}],
   [{"fingerprint_version": null}, {"fingerprint_version": 1}]
 ])";
 
-// The column "dirty" has an invalid cell in a row that one of the filters removes.
+// The column "dirty" has an invalid cell in a row that one of the filters removes, and "echo" is confounded.
 std::string create_rows(uint64_t seed) {
   std::mt19937_64 random(seed);
-  std::string text = "a,b,c,d,dirty,kind,region,score,arm,y,z,amount,weight\n";
+  std::string text = "a,b,c,d,dirty,kind,region,score,arm,y,z,amount,weight,echo,noise\n";
   for (int row = 0; row < 4000; ++row) {
     const uint64_t a = random() % 1000;
     const uint64_t b = random() % 10;
@@ -125,10 +127,10 @@ std::string create_rows(uint64_t seed) {
     const bool y = random() % 2000 < 200 + (is_treated ? a + 50 * b : 0);
     const bool z = random() % 2000 < 200 + (is_treated ? c : 500);
     const std::array<uint64_t, 6> draws{random(), random(), random(), random(), random(), random()};
-    text +=
-        fmt::format("{},{},{},{},{},{},r{},{},{},{:d},{:d},{},{}\n", a, b, c, d,
-                    row == 77 ? "abc" : std::to_string(draws[0] % 5), "xyz"[draws[1] % 3], draws[2] % 2, draws[3] % 100,
-                    is_treated ? "offer_1" : "control", y, z, y ? 1 + draws[4] % 50 : 0, 1 + draws[5] % 3);
+    text += fmt::format("{},{},{},{},{},{},r{},{},{},{:d},{:d},{},{},{:d},{}\n", a, b, c, d,
+                        row == 77 ? "abc" : std::to_string(draws[0] % 5), "xyz"[draws[1] % 3], draws[2] % 2,
+                        draws[3] % 100, is_treated ? "offer_1" : "control", y, z, y ? 1 + draws[4] % 50 : 0,
+                        1 + draws[5] % 3, is_treated, draws[5] % 7);
   }
   return text;
 }

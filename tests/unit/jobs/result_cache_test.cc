@@ -104,14 +104,28 @@ TEST_F(ResultCacheTest, IdentifiesANodeByTheBinsThatItsPathAllows) {
   EXPECT_NE(digest_left_leaf({{&other_edges, 1, false}, {&second, 0, true}}), expected);
 }
 
+TEST_F(ResultCacheTest, WaitsForALaterJobThatHasLookedFirstUntilThatWaits) {
+  const TestJob later_job(cache_, "c");
+  CountingClaim claim(job_.context, {});
+  CountingClaim later_claim(later_job.context, {});
+  const auto now = CountingClaim::Clock::now();
+  later_claim.begin_claim();
+  EXPECT_THAT(later_claim.list_preceding_claims(now), testing::IsEmpty());
+  claim.begin_claim();
+  EXPECT_THAT(claim.list_preceding_claims(now), testing::SizeIs(1));
+  later_claim.renew_claim(/*is_ready=*/false);
+  later_claim.begin_claim();
+  EXPECT_THAT(claim.list_preceding_claims(now), testing::IsEmpty());
+}
+
 TEST_F(ResultCacheTest, WaitsOnlyForActiveClaimsThatCannotWaitInTurn) {
   const auto now = CountingClaim::Clock::now();
   const CountingClaim claim(job_.context, {});
-  const auto is_awaited = [&](const std::string& id, JobPriority priority, bool is_counting, auto age) {
+  const auto is_awaited = [&](const std::string& id, JobPriority priority, bool is_ready, auto age) {
     const TestJob other_job(cache_, id, priority);
     CountingClaim other_claim(other_job.context, {});
     EXPECT_THAT(claim.list_preceding_claims(now), testing::IsEmpty());
-    other_claim.renew_claim(is_counting, now - age);
+    other_claim.renew_claim(is_ready, now - age);
     return !claim.list_preceding_claims(now).empty();
   };
   constexpr std::chrono::seconds kRecent{1};
