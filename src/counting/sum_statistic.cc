@@ -99,9 +99,18 @@ class SumAccumulator final : public TileAccumulator {
       size_t kept_count = 0;
       const auto keep_bins = [&](std::span<const uint16_t> bins) {
         kept_count += rows.copy_bins(bins, std::exchange(position, position + bins.size()), kept_count, kept_bins);
-        consumer.consume_bins(bins);
       };
-      read_column(column_index, {keep_bins});
+      ColumnConsumer keeper{[&](std::span<const uint16_t> bins) {
+        keep_bins(bins);
+        consumer.consume_bins(bins);
+      }};
+      if (consumer.consume_packed_rows) {
+        keeper.consume_packed_rows = [&](const PackedRows& packed_rows) {
+          packed_rows.read_bins(segments.get_selection(), {0, packed_rows.get_row_count()}, keep_bins);
+          consumer.consume_packed_rows(packed_rows);
+        };
+      }
+      read_column(column_index, keeper);
       if (kept_count != row_count)
         throw_internal("cannot sum column: read {} rows, expected {}", kept_count, row_count);
     };

@@ -118,6 +118,19 @@ TEST_P(BlockStoreTest, FindsBlocksAndTheirGroupsAfterRestart) {
     EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
 }
 
+// The blocks exceed the window of prefetches, which then advances by several blocks at a time.
+TEST_P(BlockStoreTest, FindsBlocksThatWerePrefetchedTogether) {
+  constexpr size_t kBlockCount = 100;
+  options_.disk_bytes *= 10'000;
+  options_.memory_bytes = 128 * kMebibyte;
+  EXPECT_EQ(restart_and_scan("s", kBlockCount), 0);
+  TestWorker worker(options_);
+  TestJob job(worker);
+  for (size_t index = 0; index < kBlockCount; ++index) job.blocks.prefetch_block(create_key("s", index));
+  job.blocks.start_prefetches();
+  for (size_t index = 0; index < kBlockCount; ++index) EXPECT_TRUE(job.find_block(create_key("s", index))) << index;
+}
+
 TEST_P(BlockStoreTest, ReturnsOnlyIntactBlocksAfterRandomDamage) {
   options_.disk_bytes *= 10;
   EXPECT_EQ(restart_and_scan("s", 40), 0);

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <numeric>
+#include <utility>
 
 #include "counting/tile_counter.h"
 #include "encoding/histogram_encoding.h"
@@ -194,6 +196,36 @@ TEST_P(CountingTest, ReturnsTableIndexOfEveryPositionForBothNodeTypes) {
   }
 }
 
+// Some treatments have too few rows for a run of their own, and some rows lie between the runs.
+TEST_P(CountingTest, OrdersRunsByTreatmentAndCoversEveryPosition) {
+  constexpr uint32_t kClassCount = 8;
+  std::vector<uint8_t> classes;
+  while (classes.size() < 300000) {
+    const uint8_t treatment = random_() % 4;
+    for (size_t count = random_() % 3 == 0 ? random_() % 100 : random_() % 20000; count > 0; --count)
+      classes.push_back(random_() % 10 == 0 ? UINT8_MAX : 2 * treatment + random_() % 2);
+  }
+  const std::vector<uint16_t> table_indices = {1, 2, 3, 4, 5, 6, 7, 8};
+  const RowSegments segments = build_segments({classes, {}, std::array{0U}, table_indices, kClassCount});
+  size_t position_count = 0;
+  size_t mixed_count = 0;
+  uint8_t previous_treatment = 0;
+  for (const Range indices : segments.get_treatment_order()) {
+    for (const TableRun& run : segments.get_table_runs().subspan(indices.begin, indices.size())) {
+      EXPECT_GE(run.treatment, std::exchange(previous_treatment, run.treatment));
+      const auto run_classes = std::span(classes).subspan(run.rows.begin, run.rows.size());
+      const auto is_counted = [&](uint8_t class_index) {
+        return run.treatment == kMixedTreatments ? class_index < kClassCount : class_index / 2 == run.treatment;
+      };
+      EXPECT_EQ(std::ranges::count_if(run_classes, is_counted), run.positions.size());
+      position_count += run.positions.size();
+      mixed_count += run.treatment == kMixedTreatments ? run.positions.size() : 0;
+    }
+  }
+  EXPECT_EQ(position_count, segments.get_selection().get_selected_count());
+  EXPECT_LT(mixed_count, position_count / 5);
+}
+
 TEST_P(CountingTest, ReadsSelectedBinsOfUnalignedColumnRows) {
   constexpr size_t kRowCount = 6400;
   const std::vector<uint16_t> bins = generate_bins(7000, 4097, random_);
@@ -290,13 +322,15 @@ TEST_P(CountingTest, DetectsLostIncrementInColumnWithFrequentBin) {
 }
 
 TEST_P(CountingTest, SelectsValuesFromAnyFirstRow) {
-  const std::vector<uint64_t> mask = {random_(), random_(), random_()};
-  const RowSelection selection(mask, 192);
+  constexpr size_t kRowCount = 2 * kChunkRowCount + 192;
+  std::vector<uint64_t> mask(kRowCount / 64);
+  std::ranges::generate(mask, std::ref(random_));
+  const RowSelection selection(mask, kRowCount);
   const auto check_type = [&]<typename Value>(Value /*type*/) {
-    for (size_t first_row = 0; first_row < 192; first_row += 7) {
+    for (size_t first_row = 0; first_row < kRowCount; first_row += 7) {
       std::vector<Value> values;
       std::vector<Value> expected;
-      for (size_t row = first_row; row < 192; ++row) {
+      for (size_t row = first_row; row < kRowCount; ++row) {
         values.push_back(row);
         if ((mask[row / 64] >> row % 64 & 1) != 0) expected.push_back(row);
       }

@@ -112,6 +112,42 @@ TEST(BinSourceTest, ReadsAnyShardFromBlocksOfWholeStripes) {
   }
 }
 
+// Few selected rows are not packed for the consumer, so a missing block ends the collection of the others.
+TEST(BinSourceTest, PassesSelectedBinsOnceWhicheverBlocksExist) {
+  for (int seed = 0; seed < 12; ++seed) {
+    std::mt19937 random(seed);
+    const BlockWorker worker;
+    const bool has_all_blocks = seed % 3 == 0;
+    worker.source.prepare_blocks({0, has_all_blocks ? kRowCount : kRowCount * 2 / 3}, worker.column);
+    const RowRange shard{random() % 1000, kRowCount};
+    const std::vector<uint16_t> all_bins =
+        worker.source.order_rows<uint16_t>(shard, worker.bin_input(worker.source, shard, worker.column));
+    std::vector<uint64_t> mask((shard.size() + 63) / 64);
+    std::vector<uint16_t> expected;
+    for (size_t row = 0; row < shard.size(); row += 1 + random() % 5) {
+      mask[row / 64] |= uint64_t{1} << row % 64;
+      expected.push_back(all_bins[row]);
+    }
+    const RowSelection selection(mask, shard.size());
+    const auto append_to = [](std::vector<uint16_t>& bins) -> BinConsumer {
+      return [&bins](std::span<const uint16_t> part) { bins.insert(bins.end(), part.begin(), part.end()); };
+    };
+    std::vector<uint16_t> streamed_bins;
+    std::vector<uint16_t> packed_bins;
+    std::vector<uint16_t> observed_bins;
+    const auto read_packed_rows = [&](const PackedRows& rows) {
+      rows.read_bins(selection, {0, shard.size()}, append_to(packed_bins));
+    };
+    const bool is_observed = seed % 2 == 0;
+    worker.source.read_selected_bins(shard, worker.column, selection, Reuse::kExpected,
+                                     {append_to(streamed_bins), read_packed_rows},
+                                     is_observed ? append_to(observed_bins) : BinConsumer());
+    EXPECT_TRUE(streamed_bins.empty() || (packed_bins.empty() && !has_all_blocks)) << seed;
+    EXPECT_TRUE((packed_bins.empty() ? streamed_bins : packed_bins) == expected) << seed;
+    EXPECT_TRUE(!is_observed || observed_bins == all_bins) << seed;
+  }
+}
+
 TEST(BinSourceTest, ReadsCoarseColumnOfSampleFromFineBlocks) {
   const BlockWorker worker;
   const ManifestColumn coarse{.name = worker.column.name, .edges = {300, 500, 700}};
