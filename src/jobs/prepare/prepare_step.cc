@@ -15,6 +15,7 @@
 #include "input/dataset.h"
 #include "input/io/read_statistics.h"
 #include "jobs/apply/output_timeout.h"
+#include "model/constraint_settings.h"
 #include "model/job.h"
 #include "shard/block_transfer.h"
 #include "shard/column_sums.h"
@@ -55,6 +56,17 @@ std::vector<PrepareTile> plan_prepare_tiles(const JobContext& context, ColumnSpa
     }
   }
   return tiles;
+}
+
+// Searches count these columns in steps of their own, in which each member counts its own rows.
+PrepareTile plan_score_tile(const Job& job, ColumnSpan columns) {
+  const Settings& settings = job.settings;
+  PrepareTile tile{.layout = {.partial_bytes = kPartialBytes, .is_stealable = false, .is_second_copy = true}};
+  std::ranges::copy_if(columns, std::back_inserter(tile.columns), [&](const ManifestColumn* column) {
+    return column->name == get_constraint_score(settings) || column->name == get_rate_column(settings) ||
+           std::ranges::count(settings.cutoffs, column->name, &CutoffSettings::score) > 0;
+  });
+  return tile;
 }
 
 void run_uploads(const std::string& uri, const Volume& volume, const std::vector<std::function<void()>>& uploads) {
@@ -218,6 +230,28 @@ class SecondCopyBuilder final : public PartialBuilder {
   bool has_shards_ = false;
 };
 
+// Builds the blocks of a member's own rows, as far as it has room.
+class OwnRowsBuilder final : public PartialBuilder {
+ public:
+  OwnRowsBuilder(const BinSource& source, const PrepareTile& tile) : source_(source), tile_(tile) {}
+
+  std::optional<Bytes> add_shard(RowRange shard, RowRange /*next_shard*/) override {
+    const JobContext& context = source_.get_context();
+    for (const ManifestColumn* column : tile_.columns) {
+      if (context.blocks->is_shared_with_later_workers() || !context.blocks->can_store_block(shard.size())) break;
+      JobBlocks::record_blocks(/*keeps_contents=*/false, [&] { source_.prepare_blocks(shard, *column); });
+    }
+    context.blocks->wait_for_writes();
+    return encode_totals({});
+  }
+
+  std::optional<Bytes> flush() override { return std::nullopt; }
+
+ private:
+  const BinSource& source_;
+  const PrepareTile& tile_;
+};
+
 class PrepareStep final : public Step {
  public:
   PrepareStep(const BinSource& source, ColumnSpan columns, std::vector<PrepareTile> tiles, std::string archive_uri,
@@ -242,20 +276,22 @@ class PrepareStep final : public Step {
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
     const std::unique_ptr<PartialBuilder> builder = create_builder(task);
-    builder->add_shard(shard, {});
-    return *builder->flush();
+    std::optional<Bytes> partial = builder->add_shard(shard, {});
+    return *(partial ? std::move(partial) : builder->flush());
   }
 
   std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) override {
     const PrepareTile& tile = tiles_.at(task.tile_index);
     const ColumnSums* column_sums = column_sums_ ? &*column_sums_ : nullptr;
+    if (!tile.layout.column_group) return std::make_unique<OwnRowsBuilder>(source_, tile);
     if (tile.layout.is_second_copy) return std::make_unique<SecondCopyBuilder>(source_, transfer_, column_sums, tile);
     return std::make_unique<PrepareBuilder>(source_, transfer_, column_sums, tile, archive_.get(), archive_uri_);
   }
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
-    if (tiles_.at(tile_index).layout.is_second_copy) return {};
-    return transfer_.list_reads(shard, tiles_.at(tile_index).columns);
+    const PrepareTile& tile = tiles_.at(tile_index);
+    if (tile.layout.is_second_copy && tile.layout.column_group) return {};
+    return transfer_.list_reads(shard, tile.columns);
   }
 
   Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
@@ -303,6 +339,8 @@ std::unique_ptr<Step> create_second_copy_step(const BinSource& source,
     });
   }
   tiles.erase(tiles.begin(), tiles.end() - static_cast<ptrdiff_t>(fraction * static_cast<double>(tiles.size())));
+  if (PrepareTile tile = plan_score_tile(*source.get_context().job, columns); !tile.columns.empty())
+    tiles.insert(tiles.begin(), std::move(tile));
   if (tiles.empty() || width == 1) return nullptr;
   return std::make_unique<PrepareStep>(source, columns, std::move(tiles), "", progress);
 }

@@ -50,6 +50,8 @@ StepLayout HistogramStep::create_layout() const {
   const uint64_t member_rows = input_.source.count_rows({0, context_.dataset->get_row_count()}) / cluster.worker_count;
   layout.holder_setup_seconds =
       kSecondsPerSharedRow * static_cast<double>(member_rows * (cluster.row_group_width - 1)) / cluster.thread_count;
+  // With a filter, building a block takes the rows' classes too.
+  layout.builder_setup_seconds = (context_.job->settings.filter.empty() ? 1 : 2) * layout.holder_setup_seconds;
   std::ranges::transform(tiles_, layout.tiles.begin(), &HistogramTile::layout);
   for (uint32_t index = 0; index < tiles_.size() && cache_.needs_lookup(); ++index)
     layout.tiles[index].part_count = get_parts(index).get_part_count();

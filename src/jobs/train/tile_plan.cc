@@ -217,6 +217,14 @@ uint32_t find_max_bin_count(ColumnSpan columns) {
 
 std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
                                       std::span<const NodeSetSize> node_sets) {
+  // A holder would count the rows of its whole row group, while the others wait (journal/short-steps.md).
+  if (const uint32_t width = input.cluster.row_group_width;
+      !input.has_fixed_owners && width > 1 && columns.size() <= width) {
+    TilePlanInput row_input = input;
+    row_input.cluster.row_group_width = 1;
+    row_input.find_column_group = nullptr;
+    return plan_tiles(row_input, columns, node_sets);
+  }
   const TileLimits limits = choose_limits(input, columns);
   const std::vector<NodeSetBatch> batches = batch_node_sets(input, columns, node_sets, limits);
   std::vector<HistogramTile> tiles;

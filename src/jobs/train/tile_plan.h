@@ -46,7 +46,8 @@ uint32_t find_max_bin_count(ColumnSpan columns);
 
 // Cuts `columns` x `node_sets` into tiles (journal/tile-shape.md). All columns share the same batches of node sets, and
 // with fixed owners a column's group_index does not depend on `node_sets`. A tile's columns are in one column group if
-// the job has row groups. It exceeds the size limit only if it has one column and one node set.
+// the job has row groups, except that each member counts its own rows of a few columns without fixed owners. A tile
+// exceeds the size limit only if it has one column and one node set.
 std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
                                       std::span<const NodeSetSize> node_sets);
 

@@ -84,8 +84,9 @@ std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::Ste
   const bool is_idle = request.min_lag_seconds() == 0;
   const Seconds row_duration = tasks_.estimate_row_duration();
   const Seconds thief_row_duration = request.seconds_per_row() != 0 ? request.seconds_per_row() : row_duration;
-  Seconds lead =
-      is_idle ? tasks_.estimate_duration(SIZE_MAX) - schedule_.links.get_timeouts().get_min_stealable_backlog() : 0;
+  const Seconds setup_time = schedule_.links.get_timeouts().get_min_stealable_backlog() +
+                             (is_in_row_group ? schedule_.builder_setup_seconds : 0);
+  Seconds lead = is_idle ? tasks_.estimate_duration(SIZE_MAX) - setup_time : 0;
   std::vector<CountingTask> selected;
   std::vector<CountingTask> expensive_tasks;
   for (const CountingTask& task : tasks_.get_queue()) {

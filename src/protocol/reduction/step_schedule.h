@@ -65,6 +65,7 @@ struct StepSchedule {
   std::vector<ScheduledTile> tiles;  // By position.
   GridRow grid_row;
   double shard_setup_cost = 0;
+  Seconds builder_setup_seconds = 0;
 };
 
 }  // namespace exactsplit

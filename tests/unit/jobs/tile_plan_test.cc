@@ -40,6 +40,18 @@ TEST_F(TilePlanTest, SpreadsTheNodesOfOneColumnOverOwnersUnlessTheyAreFixed) {
   EXPECT_THAT(list_groups(), testing::ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
 }
 
+TEST_F(TilePlanTest, CountsFewColumnsByRowsUnlessTheirOwnersAreFixed) {
+  input_.cluster = {.worker_count = 44, .row_group_width = 22};
+  input_.find_column_group = [](const ManifestColumn&) { return 7; };
+  const auto find_column_group = [this](size_t column_count) {
+    return plan_level(column_count, /*node_set_count=*/1).front().layout.column_group;
+  };
+  EXPECT_EQ(find_column_group(2), 7);
+  input_.has_fixed_owners = false;
+  EXPECT_EQ(find_column_group(2), std::nullopt);
+  EXPECT_EQ(find_column_group(23), 7);
+}
+
 TEST_F(TilePlanTest, CoversEachHistogramOnceWithStableGroupsAndBoundedPartials) {
   constexpr size_t kColumnCount = 50;
   for (const uint64_t node_set_count : {1, 16, 4096}) {
