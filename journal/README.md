@@ -125,6 +125,8 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [False effects that the input's own columns expose](inferred-checks.md)
 - [Checks that ignore names](name-blind-checks.md)
 - [Confounding that no single column shows](joint-confounding.md)
+- [The cost of an evaluation](evaluation-cost.md)
+- [Qini curves](qini.md)
 - [Repeated rows](repeated-rows.md)
 - [Champion and challenger](champion.md)
 - [Refusing drift in `apply`](drift-refusal.md)

@@ -7,8 +7,8 @@
 #include "common/canonical_json.h"
 #include "jobs/checks/evaluation_balance.h"
 #include "jobs/checks/weight_check_step.h"
+#include "jobs/evaluate/routed_chunks.h"
 #include "jobs/policy/decision_monitoring.h"
-#include "jobs/policy/row_chunks.h"
 #include "model/constraint_settings.h"
 #include "scoring/sum_estimates.h"
 
@@ -35,11 +35,9 @@ size_t BudgetEvaluation::get_counter_count() const {
 }
 
 Counters BudgetEvaluation::count_shard(const JobContext& context, const PolicyRouter& router, RowRange shard) const {
-  const auto shard_classes = get_row_classes(context, shard);
   const Dataset& dataset = *context.dataset;
-  const auto count_chunk = [&](RowRange rows, Counters& counters) {
-    const auto classes = std::span(*shard_classes).subspan(rows.begin - shard.begin, rows.size());
-    const std::vector<uint32_t> leaves = router.route_rows(dataset, rows, classes);
+  const auto count_chunk = [&](const RoutedChunk& routed, Counters& counters) {
+    const auto& [rows, classes, leaves] = routed;
     const std::vector<uint8_t> treatments = router.decide_treatments(dataset, rows, classes, leaves);
     const ChunkMoments chunk(context, rows, classes);
     std::vector moments(settings_.sums ? 2 * get_group_count() : 0, GroupMoments(settings_.get_treatment_count()));
@@ -60,10 +58,9 @@ Counters BudgetEvaluation::count_shard(const JobContext& context, const PolicyRo
     if (rate_column_) visit_numbers(dataset, *rate_column_, rows, classes, count_event);
     std::ranges::copy_backward(encode_moments(moments), counters.end());
   };
-  std::vector<std::string> column_names = router.list_read_columns();
-  std::ranges::move(settings_.list_summed_columns(), std::back_inserter(column_names));
+  std::vector<std::string> column_names = settings_.list_summed_columns();
   if (rate_column_) column_names.push_back(*rate_column_);
-  return sum_chunk_counters(context, shard, column_names, get_counter_count(), count_chunk);
+  return sum_routed_counters(context, router, shard, get_counter_count(), count_chunk, std::move(column_names));
 }
 
 void BudgetEvaluation::set_counters(const Counters& counters) {

@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "common/canonical_json.h"
+#include "jobs/evaluate/routed_chunks.h"
 #include "jobs/policy/decision_counts.h"
-#include "jobs/policy/row_chunks.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -34,15 +34,13 @@ GroupCounter::GroupCounter(const Policy& policy, const PolicyRouter& router, con
 }
 
 Counters GroupCounter::count_shard(const JobContext& context, RowRange shard) const {
-  const auto shard_classes = get_row_classes(context, shard);
   const Dataset& dataset = *context.dataset;
   const size_t bin_count = binner_.get_bin_count();
   const size_t treatment_count = policy_.settings.get_treatment_count();
   const size_t cutoff_count = policy_.settings.cutoffs.size();
-  const auto count_chunk = [&](RowRange rows, Counters& counters) {
-    const auto classes = std::span(*shard_classes).subspan(rows.begin - shard.begin, rows.size());
+  const auto count_chunk = [&](const RoutedChunk& routed, Counters& counters) {
+    const auto& [rows, classes, leaves] = routed;
     const std::vector<uint32_t> offsets = list_unfiltered_offsets(classes);
-    const std::vector<uint32_t> leaves = router_.route_rows(dataset, rows, classes);
     std::vector<uint16_t> bins(rows.size());
     binner_.read_bins(dataset, rows, classes,
                       [&](uint64_t offset, auto batch) { std::ranges::copy(batch, &bins[offset]); });
@@ -55,9 +53,8 @@ Counters GroupCounter::count_shard(const JobContext& context, RowRange shard) co
       }
     }
   };
-  std::vector<std::string> column_names = router_.list_read_columns();
-  column_names.push_back(binner_.get_name());
-  return sum_chunk_counters(context, shard, column_names, (treatment_count + cutoff_count) * bin_count, count_chunk);
+  return sum_routed_counters(context, router_, shard, (treatment_count + cutoff_count) * bin_count, count_chunk,
+                             {binner_.get_name()});
 }
 
 Counters GroupCounter::get_decision_row_counts(const Counters& counters, size_t decision_index) const {

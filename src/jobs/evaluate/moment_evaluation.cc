@@ -10,8 +10,8 @@
 #include "common/canonical_json.h"
 #include "jobs/checks/weight_check_step.h"
 #include "jobs/evaluate/moment_estimator.h"
+#include "jobs/evaluate/routed_chunks.h"
 #include "jobs/policy/decision_monitoring.h"
-#include "jobs/policy/row_chunks.h"
 #include "model/job.h"
 #include "render/rule_text.h"
 #include "scoring/sum_estimates.h"
@@ -183,13 +183,11 @@ Json describe_moment_values(const Policy& policy, const Settings& settings, std:
 
 Counters count_policy_moments(const JobContext& context, const Policy& policy, const PolicyRouter& router,
                               RowRange shard) {
-  const auto shard_classes = get_row_classes(context, shard);
   const uint32_t treatment_count = policy.settings.get_treatment_count();
   const size_t group_count = policy.nodes.size() + policy.cutoffs.size();
-  const auto count_chunk = [&](RowRange rows, Counters& counters) {
-    const auto classes = std::span(*shard_classes).subspan(rows.begin - shard.begin, rows.size());
+  const auto count_chunk = [&](const RoutedChunk& routed, Counters& counters) {
+    const auto& [rows, classes, leaves] = routed;
     const std::vector<uint32_t> offsets = list_unfiltered_offsets(classes);
-    const std::vector<uint32_t> leaves = router.route_rows(*context.dataset, rows, classes);
     const ChunkMoments chunk(context, rows, classes);
     std::vector groups(group_count, GroupMoments(treatment_count));
     for (const uint32_t offset : offsets) chunk.add_row(offset, groups[leaves[offset]]);
@@ -202,10 +200,8 @@ Counters count_policy_moments(const JobContext& context, const Policy& policy, c
     }
     counters = encode_moments(groups);
   };
-  std::vector<std::string> column_names = router.list_read_columns();
-  std::ranges::move(context.job->settings.list_summed_columns(), std::back_inserter(column_names));
-  return sum_chunk_counters(context, shard, column_names, count_moment_counters(group_count, treatment_count),
-                            count_chunk);
+  return sum_routed_counters(context, router, shard, count_moment_counters(group_count, treatment_count), count_chunk,
+                             context.job->settings.list_summed_columns());
 }
 
 void check_support(const Settings& settings, std::span<const AssignedRows> groups) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "jobs/policy/row_chunks.h"
+#include "jobs/evaluate/routed_chunks.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -42,13 +42,10 @@ uint64_t PolicyCounter::compute_max_counter_count(const Policy& policy, uint32_t
 }
 
 Counters PolicyCounter::count_shard(const JobContext& context, RowRange shard) const {
-  const auto classes = get_row_classes(context, shard);
-  return sum_chunk_counters(
-      context, shard, router_.list_read_columns(), counter_count_, [&](RowRange rows, Counters& counters) {
-        const auto chunk_classes = std::span(*classes).subspan(rows.begin - shard.begin, rows.size());
-        count_chunk(*context.dataset, rows, chunk_classes, router_.route_rows(*context.dataset, rows, chunk_classes),
-                    counters);
-      });
+  const auto count_routed_chunk = [&](const RoutedChunk& chunk, Counters& counters) {
+    count_chunk(*context.dataset, chunk.rows, chunk.classes, chunk.leaves, counters);
+  };
+  return sum_routed_counters(context, router_, shard, counter_count_, count_routed_chunk, {});
 }
 
 void PolicyCounter::count_chunk(const Dataset& dataset, RowRange rows, std::span<const uint8_t> classes,

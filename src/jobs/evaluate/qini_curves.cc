@@ -7,8 +7,8 @@
 
 #include "binning/numeric_binner.h"
 #include "common/canonical_json.h"
+#include "jobs/evaluate/routed_chunks.h"
 #include "jobs/evaluate/row_moments.h"
-#include "jobs/policy/row_chunks.h"
 #include "model/job.h"
 #include "scoring/payoff_table.h"
 #include "scoring/sum_estimates.h"
@@ -29,8 +29,8 @@ constexpr int kLowAmountBitCount = 24;  // Either part of w y then sums within 6
 
 void add_row(RowTerms row, uint32_t treatment, uint32_t offer, uint64_t* cell) {
   cell[0] += row.sampling_weight;
-  if (treatment != 0 && treatment != offer) return;
-  uint64_t* arm = cell + 1 + (treatment == 0 ? 0 : kArmCounterCount);
+  row.weight *= (treatment == 0) | (treatment == offer);  // A branch would be unpredictable.
+  uint64_t* arm = cell + 1 + (treatment != 0) * kArmCounterCount;
   const int64_t amount = row.weight * row.amount;
   arm[kWeight] += row.weight;
   arm[kLowAmount] += amount & ((int64_t{1} << kLowAmountBitCount) - 1);
@@ -157,11 +157,9 @@ void QiniCurves::set_edges(const Manifest& manifest) {
 }
 
 Counters QiniCurves::count_shard(const JobContext& context, const PolicyRouter& router, RowRange shard) const {
-  const auto shard_classes = get_row_classes(context, shard);
-  const auto count_chunk = [&](RowRange rows, Counters& counters) {
-    const auto classes = std::span(*shard_classes).subspan(rows.begin - shard.begin, rows.size());
+  const auto count_chunk = [&](const RoutedChunk& routed, Counters& counters) {
+    const auto& [rows, classes, leaves] = routed;
     const std::vector<uint32_t> offsets = list_unfiltered_offsets(classes);
-    const std::vector<uint32_t> leaves = router.route_rows(*context.dataset, rows, classes);
     const ChunkMoments chunk(context, rows, classes);
     const auto count_rows_by_cell = [&](const auto& get_cell) {
       for (const uint32_t offset : offsets) {
@@ -183,9 +181,8 @@ Counters QiniCurves::count_shard(const JobContext& context, const PolicyRouter& 
       });
     }
   };
-  std::vector<std::string> column_names = router.list_read_columns();
-  std::ranges::move(settings_.list_summed_columns(), std::back_inserter(column_names));
-  return sum_chunk_counters(context, shard, column_names, cell_count_ * kCellCounterCount, count_chunk);
+  return sum_routed_counters(context, router, shard, cell_count_ * kCellCounterCount, count_chunk,
+                             settings_.list_summed_columns());
 }
 
 Json QiniCurves::describe_tree(const Counters& counters, uint64_t total_size) const {

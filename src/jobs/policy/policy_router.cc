@@ -295,6 +295,13 @@ std::vector<std::string> PolicyRouter::list_read_columns() const {
   names.reserve(1 + nodes_by_pass_.size() + policy_.settings.cutoffs.size());
   if (policy_.settings.treatment.strata) names.push_back(*policy_.settings.treatment.strata);
   for (const auto& [pass, node_indices] : nodes_by_pass_) names.push_back(std::get<std::string>(pass));
+  std::ranges::move(list_score_columns(), std::back_inserter(names));
+  return names;
+}
+
+std::vector<std::string> PolicyRouter::list_score_columns() const {
+  std::vector<std::string> names;
+  names.reserve(policy_.settings.cutoffs.size() + 1);
   for (const CutoffSettings& cutoff : policy_.settings.cutoffs) names.push_back(cutoff.score);
   if (const auto score = get_constraint_score(policy_.settings)) names.push_back(*score);
   return names;

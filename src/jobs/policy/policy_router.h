@@ -51,6 +51,8 @@ class PolicyRouter {
 
   // Returns the column of each read of route_rows, and then the scores of the cutoffs and constraints.
   [[nodiscard]] std::vector<std::string> list_read_columns() const;
+  // Returns only the latter.
+  [[nodiscard]] std::vector<std::string> list_score_columns() const;
 
   [[nodiscard]] uint32_t get_root_index(uint32_t node_index) const { return root_indices_[node_index]; }
   // Returns the index in policy.cutoffs of the rule of settings.cutoffs[cutoff_index] for the rows of a leaf.
