@@ -224,6 +224,7 @@ void check_support(const Settings& settings, std::span<const AssignedRows> group
 void check_leaf_support(const Policy& policy, const Settings& settings, const DecisionCounts& counts) {
   if (policy.allocation) return;
   std::vector<AssignedRows> groups;
+  groups.reserve(policy.nodes.size());
   for (const PolicyNode& node : policy.nodes) groups.push_back({&node, node.treatment, counts.leaves[groups.size()]});
   check_support(settings, groups);
 }
