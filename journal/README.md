@@ -10,6 +10,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Counting](counting.md)
 - [Counting prepared blocks](prepared-counting.md)
 - [Counting order](counting-order.md)
+- [The cost of a prepared pass](prepared-pass.md)
 - [Count encoding](count-encoding.md)
 - [The class layout and the statistic interface](statistic-interface.md)
 - [Amounts, weights and propensities as integer sums](sums.md)

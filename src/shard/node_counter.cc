@@ -24,8 +24,8 @@ constexpr uint32_t kMaxNarrowPlaneCount = 8;
 // A builder's requests for its next shards may have replies of up to this share of the cache.
 constexpr uint64_t kPrefetchCacheDivisor = 32;
 constexpr uint64_t kAnchorBitCount = 16;
-// Of whole shards, for each thread. With one, threads waited for a third of a level (journal/prepared-pass.md).
-constexpr uint64_t kMaxReadAheadColumnCount = 4;
+// Of whole shards, for each thread. Eight halve a level's wait for the disk (journal/prepared-pass.md).
+constexpr uint64_t kMaxReadAheadColumnCount = 8;
 
 // The class and the node of each row of a shard, from which segments are built.
 class RowKeys {
