@@ -37,6 +37,11 @@ FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColu
     return;
   }
   freezer_.emplace(context_, std::move(on_frozen_column));
+  add_stage([this] { return create_lookup_step(); },
+            [this](const ResultEntries& decision) {
+              if (std::optional<Manifest> manifest = frozen_columns_->read_decision(decision))
+                manifest_ = std::make_shared<const Manifest>(*std::move(manifest));
+            });
   add_repeated_stage([this, progress_end] { return create_freeze_step(progress_end); },
                      [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
 }
@@ -74,9 +79,22 @@ std::unique_ptr<Step> FreezeProgram::load_cited_manifest() {
   return nullptr;
 }
 
+// Only a search looks for earlier edges. The other kinds exist to read the input.
+std::unique_ptr<Step> FreezeProgram::create_lookup_step() {
+  if (!FrozenColumns::is_worthwhile(context_)) return nullptr;
+  frozen_columns_.emplace(context_);
+  return get_program_traits(context_.kind).grows_policy ? frozen_columns_->create_lookup_step(kValidationProgress)
+                                                        : nullptr;
+}
+
 std::unique_ptr<Step> FreezeProgram::create_freeze_step(double progress_end) {
-  if (std::unique_ptr<Step> step = freezer_->create_step(kValidationProgress, progress_end)) return step;
-  manifest_ = std::make_shared<const Manifest>(freezer_->take_manifest());
+  if (!manifest_) {
+    if (frozen_columns_) frozen_columns_->renew_claim();
+    if (std::unique_ptr<Step> step = freezer_->create_step(kValidationProgress, progress_end)) return step;
+    manifest_ = std::make_shared<const Manifest>(freezer_->take_manifest());
+    if (frozen_columns_) frozen_columns_->insert_manifest(*manifest_);
+  }
+  frozen_columns_.reset();
   freezer_.reset();
   check_undeclared_categories();
   reserve_tree_memory(context_, *manifest_, /*node_count=*/0);

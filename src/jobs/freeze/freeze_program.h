@@ -5,6 +5,7 @@
 
 #include "jobs/checks/column_check_step.h"
 #include "jobs/freeze/freezer.h"
+#include "jobs/freeze/frozen_columns.h"
 #include "jobs/validation/strata_step.h"
 #include "jobs/validation/validation_step.h"
 #include "step/job_context.h"
@@ -33,11 +34,13 @@ class FreezeProgram final : public StagedProgram {
   // A stage without a step. It follows the validation, which overlaps with the manifest's transfer.
   void check_undeclared_categories() const;
   std::unique_ptr<Step> load_cited_manifest();
+  std::unique_ptr<Step> create_lookup_step();
   std::unique_ptr<Step> create_freeze_step(double progress_end);
 
   JobContext context_;
   RowTotals totals_;
   StratumCounts stratum_counts_;
+  std::optional<FrozenColumns> frozen_columns_;
   std::optional<Freezer> freezer_;
   std::shared_ptr<const Manifest> manifest_;
 };
