@@ -12,6 +12,7 @@ Examples:
 import argparse
 import hashlib
 import json
+import os
 import random
 import statistics
 import subprocess
@@ -24,7 +25,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from job_runner import count_leaves, create_runner
-from measurement import REPOSITORY, run_command
+from measurement import REPOSITORY, accepts_reuse_parameter, run_command
 
 Job = dict[str, Any]
 
@@ -121,6 +122,9 @@ class ClusterRunner(NamedTuple):
 def measure_batch(runner: ClusterRunner, arguments: argparse.Namespace, job: Job, seed: int) -> Batch:
     """Print one table row, and return the jobs that ran at once."""
     has_blocks = runner.has_blocks()
+    # The variants are new, so they can reuse only each other's histograms.
+    parameters = {"reuse_histograms": True} if accepts_reuse_parameter(str(runner.program)) else {}
+    os.environ["EXACTSPLIT_PARAMETERS"] = json.dumps(parameters)
     digest = job.get("manifest")
     if digest is None:
         digest = runner.run_command("manifest", "freeze", runner.write_job(job, "freeze")).decode().strip()
