@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 from fault_cluster import FaultCluster
-from faults import suspend_job
+from faults import suspend_job, suspend_phase
 from promise_check.preparation import run_on_one_worker
 from promise_check.workload import Case
 from support.jobs import generate_job
@@ -60,17 +60,28 @@ def test_jobs_read_unprepared_input_once(tmp_path, cases, speculation):
         assert shared_bytes < 1.3 * json.loads((tmp_path / "report").read_text())["input_bytes_read"]
 
 
-def test_jobs_that_freeze_their_own_edges_keep_their_bytes(tmp_path, cases):
-    expected_cases = []
-    for case in cases[:2]:
-        for depth in (1, 2):
-            job = case.job | {"tree": {"max_depth": depth}}
-            (tmp_path / "job.json").write_text(json.dumps(job))
-            expected_cases.append(Case(f"{case.name}_{depth}", job, policy=run_on_one_worker(tmp_path / "job.json")))
-    with FaultCluster(tmp_path) as cluster:
-        cluster.add_nodes(2)
-        jobs = [cluster.submit_job(case) for case in expected_cases]
-        assert [cluster.wait_for_outcome(job)["state"] for job in jobs] == ["succeeded"] * len(jobs)
+@pytest.mark.parametrize("fault", ["cancellation", "lost_worker"])
+def test_job_that_waits_for_edges_of_another_survives_its_fault(tmp_path, cases, fault):
+    case = cases[0]
+    (tmp_path / "job.json").write_text(json.dumps(case.job))
+    case = replace(case, policy=run_on_one_worker(tmp_path / "job.json"), parameters={"reuse_histograms": True})
+    with FaultCluster(tmp_path, "proxy") as cluster:
+        cluster.add_nodes(3)
+
+        def submit_jobs():
+            return [cluster.submit_job(case) for _ in range(2)]
+
+        # The phase's first step is the lookup, so the job that has logged more steps freezes.
+        with suspend_phase(cluster, submit_jobs, "freeze", step_offset=1) as (jobs, frame):
+            lines = [line for line in cluster.read_logs().splitlines() if "phase=freeze" in line]
+            waiting_job, freezing_job = sorted(jobs, key=lambda job: sum(job.job_id in line for line in lines))
+            if fault == "cancellation":
+                cluster.client.retry_request("cancel", freezing_job)
+            else:
+                cluster.nodes[frame.sender].stop_process()
+        assert cluster.wait_for_outcome(waiting_job)["state"] == "succeeded"
+        expected_state = "cancelled" if fault == "cancellation" else "succeeded"
+        assert cluster.wait_for_outcome(freezing_job)["state"] == expected_state
 
 
 @pytest.mark.parametrize("options", [(), ("--disk-limit", 0)])
