@@ -71,8 +71,7 @@ def test_job_that_waits_for_edges_of_another_survives_its_fault(tmp_path, cases,
         def submit_jobs():
             return [cluster.submit_job(case) for _ in range(2)]
 
-        # The phase's first step is the lookup, so the job that has logged more steps freezes.
-        with suspend_phase(cluster, submit_jobs, "freeze", step_offset=1) as (jobs, frame):
+        with suspend_phase(cluster, submit_jobs, "freeze") as (jobs, frame):
             lines = [line for line in cluster.read_logs().splitlines() if "phase=freeze" in line]
             waiting_job, freezing_job = sorted(jobs, key=lambda job: sum(job.job_id in line for line in lines))
             if fault == "cancellation":

@@ -39,7 +39,7 @@ class FrozenColumns::LookupStep final : public Step {
   LookupStep(FrozenColumns& columns, double progress) : columns_(columns), progress_(progress) {}
 
   [[nodiscard]] StepLayout get_layout() const override {
-    return {"freeze", {{.partial_bytes = 1, .is_stealable = false, .part_count = 1}}, progress_, progress_};
+    return {"edge lookup", {{.partial_bytes = 1, .is_stealable = false, .part_count = 1}}, progress_, progress_};
   }
 
   // All members of the earlier job have the columns, so only one sends them.
