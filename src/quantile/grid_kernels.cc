@@ -62,12 +62,6 @@ HWY_INLINE LocatedValues locate_values(const PackedGrid& grid, const Keys& input
           hn::Or(is_greater, hn::RebindMask(kKeyTag, hn::Lt(values, frequent_value)))};
 }
 
-HWY_INLINE KeyVector resolve_cells(const ValueGrid& grid, const LocatedValues& located) {
-  return hn::IfThenElse(located.is_other, located.cells,
-                        hn::IfThenElse(located.is_frequent, hn::Set(kKeyTag, grid.frequent_cell),
-                                       hn::Set(kKeyTag, grid.get_cell_count())));
-}
-
 // Stores a whole vector at `output`, and returns the number of lanes in `mask`.
 HWY_INLINE size_t append_lanes(KeyVector vector, KeyMask mask, int32_t* output) {
   hn::StoreU(hn::Compress(vector, mask), kKeyTag, output);
@@ -76,11 +70,10 @@ HWY_INLINE size_t append_lanes(KeyVector vector, KeyMask mask, int32_t* output) 
 
 // The frequent value is counted in a register, because increments of one counter wait for each other. Only the low
 // bytes of the counters are accessed often, so they stay in the cache.
-template <bool kStoresCells>
 class CellCounter {
  public:
-  CellCounter(const ValueGrid& grid, uint16_t* output)
-      : grid_(grid), output_(output), low_bytes_(grid.get_cell_count()), counts_(grid.get_cell_count() + 1) {}
+  explicit CellCounter(const ValueGrid& grid)
+      : grid_(grid), low_bytes_(grid.get_cell_count()), counts_(grid.get_cell_count() + 1) {}
 
   template <typename Value>
   HWY_NOINLINE void add_batch(const Value* values) {
@@ -90,19 +83,12 @@ class CellCounter {
     size_t frequent_count = 0;
     KeyMask is_rounded = hn::MaskFalse(kKeyTag);
     const PackedGrid grid = grid_;  // A local copy stays in registers.
-    uint16_t* const output = output_;
     for (size_t index = 0; index < kBatchSize; index += kLaneCount) {
       const LocatedValues located = locate_values(grid, inputs, index);
-      if constexpr (kStoresCells) {
-        constexpr hn::Rebind<uint16_t, KeyTag> kOutputTag;
-        hwy::Prefetch(output + index + 2 * kBatchSize);
-        hn::StoreU(hn::DemoteTo(kOutputTag, resolve_cells(grid, located)), kOutputTag, output + index);
-      }
       other_count += append_lanes(located.cells, located.is_other, &cells[other_count]);
       frequent_count += hn::CountTrue(kKeyTag, located.is_frequent);
       if constexpr (std::is_same_v<Value, double>) is_rounded = hn::Or(is_rounded, inputs.is_rounded(index));
     }
-    if constexpr (kStoresCells) output_ += kBatchSize;
     counts_[grid_.frequent_cell] += frequent_count;
     if (!hn::AllFalse(kKeyTag, is_rounded)) counts_.back() = 1;
     uint8_t* const low_bytes = low_bytes_.data();
@@ -120,7 +106,6 @@ class CellCounter {
 
  private:
   const PackedGrid grid_;
-  uint16_t* output_;
   std::vector<uint8_t> low_bytes_;
   std::vector<uint32_t> counts_;
 };
@@ -137,6 +122,8 @@ class CellCopier {
   template <typename Value>
   HWY_NOINLINE void add_batch(const Value* values) {
     const BatchKeys<Value> inputs(values, kBatchSize);
+    const KeyVector unused_cell = hn::Set(kKeyTag, grid_.get_cell_count());
+    const KeyVector frequent_cell = hn::Set(kKeyTag, grid_.frequent_cell);
     HWY_ALIGN BatchIndices word_indices;
     HWY_ALIGN BatchIndices bits;
     HWY_ALIGN BatchIndices selected_indices;
@@ -144,7 +131,9 @@ class CellCopier {
     const uint32_t* const bitmap = bitmap_.data();
     size_t count = 0;
     const auto locate_vector = [&](size_t index) HWY_ATTR {
-      const KeyVector cells = resolve_cells(grid, locate_values(grid, inputs, index));
+      const LocatedValues located = locate_values(grid, inputs, index);
+      const KeyVector cells = hn::IfThenElse(located.is_other, located.cells,
+                                             hn::IfThenElse(located.is_frequent, frequent_cell, unused_cell));
       hn::Store(hn::ShiftRight<5>(cells), kKeyTag, &word_indices[index]);
       hn::Store(hn::Shl(hn::Set(kKeyTag, 1), hn::And(cells, hn::Set(kKeyTag, 31))), kKeyTag, &bits[index]);
     };
@@ -174,37 +163,10 @@ class CellCopier {
   size_t value_count_ = 0;
 };
 
-template <bool kStoresCells>
-std::vector<uint32_t> count_cells(const ValueGrid& grid, const ValueReader& read_values, uint16_t* cells) {
-  static_assert(kBatchSize <= kCellPaddingCount);
-  CellCounter<kStoresCells> counter(grid, cells);
+std::vector<uint32_t> count_cells(const ValueGrid& grid, const ValueReader& read_values) {
+  CellCounter counter(grid);
   add_batches(read_values, counter);
   return counter.take_counts();
-}
-
-// Writes the indices of the `marker`s among kBatchSize `values`, and returns their number.
-size_t find_markers(const uint16_t* values, uint16_t marker, size_t first_index, int32_t* indices) {
-  constexpr hn::Rebind<uint16_t, KeyTag> kValueTag;
-  size_t count = 0;
-  KeyVector lane_indices = hn::Iota(kKeyTag, first_index);
-  for (size_t index = 0; index < kBatchSize; index += kLaneCount) {
-    hwy::Prefetch(values + index + 2 * kBatchSize);
-    const KeyVector lanes = hn::PromoteTo(kKeyTag, hn::LoadU(kValueTag, values + index));
-    count += append_lanes(lane_indices, hn::Eq(lanes, hn::Set(kKeyTag, marker)), indices + count);
-    lane_indices = hn::Add(lane_indices, hn::Set(kKeyTag, kLaneCount));
-  }
-  return count;
-}
-
-void translate_batches(const uint16_t* table, uint16_t marker, std::span<uint16_t> cells,
-                       std::vector<int32_t>& marked_indices) {
-  std::fill_n(cells.data() + cells.size(), kCellPaddingCount, marker - 1);
-  for (size_t first = 0; first < cells.size(); first += kBatchSize) {
-    translate_values(table, cells.subspan(first, std::min(kBatchSize, cells.size() - first)));
-    HWY_ALIGN BatchIndices indices;
-    const size_t count = find_markers(&cells[first], marker, first, indices.data());
-    marked_indices.insert(marked_indices.end(), indices.begin(), indices.begin() + count);
-  }
 }
 
 template <typename Output>
@@ -222,26 +184,10 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace exactsplit {
 
-HWY_EXPORT(translate_batches);
+HWY_EXPORT(count_cells);
 
 std::vector<uint32_t> count_cell_values(const ValueGrid& grid, const ValueReader& read_values) {
-  HWY_EXPORT_T(Table, count_cells<false>);
-  return HWY_DYNAMIC_DISPATCH_T(Table)(grid, read_values, nullptr);
-}
-
-std::vector<uint32_t> assign_cells(const ValueGrid& grid, NumericValueSpan values, uint16_t* cells) {
-  HWY_EXPORT_T(Table, count_cells<true>);
-  return HWY_DYNAMIC_DISPATCH_T(Table)(grid, create_value_reader(values), cells);
-}
-
-void translate_values(const uint16_t* table, std::span<uint16_t> values) {
-  HWY_UNROLL(8)
-  for (uint16_t& value : values) value = table[value];
-}
-
-void translate_cells(std::span<const uint16_t> table, uint16_t marker, std::span<uint16_t> cells,
-                     std::vector<int32_t>& marked_indices) {
-  HWY_DYNAMIC_DISPATCH(translate_batches)(table.data(), marker, cells, marked_indices);
+  return HWY_DYNAMIC_DISPATCH(count_cells)(grid, read_values);
 }
 
 template <typename Value>

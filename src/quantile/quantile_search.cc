@@ -197,9 +197,9 @@ Bytes QuantileSearch::compute_decision(std::span<const ByteView> partials) const
   }
 }
 
-Bytes QuantileSearch::encode_single_round_decision(std::span<const uint64_t> target_keys) const {
+Bytes QuantileSearch::compute_single_round_decision(NumericValueSpan values) const {
   std::vector<Subinterval> selection;
-  for (const uint64_t key : target_keys) selection.push_back({.first_key = key});
+  for (const uint64_t key : select_target_keys(values, state_.max_bins)) selection.push_back({.first_key = key});
   return encode_selection(state_, {}, selection);
 }
 

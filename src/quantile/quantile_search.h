@@ -34,8 +34,8 @@ class QuantileSearch {
   // The one or more `partials` together cover all rows.
   [[nodiscard]] Bytes compute_decision(std::span<const ByteView> partials) const;
 
-  // Returns the decision of a single-round search from a ColumnSelection of all values, without partials.
-  [[nodiscard]] Bytes encode_single_round_decision(std::span<const uint64_t> target_keys) const;
+  // Returns the decision of a single-round search from all of its values, without partials.
+  [[nodiscard]] Bytes compute_single_round_decision(NumericValueSpan values) const;
 
   void apply_decision(ByteView decision);
 

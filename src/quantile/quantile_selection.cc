@@ -8,6 +8,8 @@
 #include <numeric>
 
 #include "quantile/grid_kernels.h"
+#include "quantile/quantile_distinct.h"
+#include "quantile/target_selector.h"
 
 namespace exactsplit {
 namespace {
@@ -24,6 +26,40 @@ Bytes store_candidates(const ValueGrid& grid, const ValueReader& read_values, st
 template <typename Element>
 std::span<const Element> view_elements(ByteView bytes) {
   return {reinterpret_cast<const Element*>(bytes.data()), bytes.size() / sizeof(Element)};
+}
+
+template <typename Value>
+ValueGrid fit_grid_to_values(std::span<const Value> values, uint32_t max_bins) {
+  const std::vector<double> sample_values = sort_values([&](const ValueConsumer& consume) {
+    for (const RowRange rows : list_sample_rows(values.size(), {0, values.size()})) {
+      consume(values.subspan(rows.begin, rows.size()));
+    }
+  });
+  KeyHistogram sample(sample_values.size() + 2);
+  sample.assign_values<double>(sample_values);
+  return fit_value_grid(sample.get_buckets(), choose_cell_count(values.size(), max_bins));
+}
+
+struct TargetLocations {
+  std::vector<uint32_t> cells;
+  std::vector<uint32_t> indices;  // Of each target among the sorted values of `cells`.
+};
+
+TargetLocations locate_targets(std::span<const uint32_t> cell_counts, uint32_t max_bins) {
+  const uint64_t value_count = std::accumulate(cell_counts.begin(), cell_counts.end(), uint32_t{0});
+  TargetLocations targets;
+  uint64_t rank = 0;
+  uint64_t selected_count = 0;
+  size_t end_cell = 0;
+  for (uint64_t target_rank = find_next_target_rank(0, value_count, max_bins); target_rank <= value_count;) {
+    while (rank < target_rank) rank += cell_counts[end_cell++];
+    targets.cells.push_back(end_cell - 1);
+    selected_count += cell_counts[end_cell - 1];
+    for (; target_rank <= rank; target_rank = find_next_target_rank(target_rank, value_count, max_bins)) {
+      targets.indices.push_back(selected_count - 1 - (rank - target_rank));
+    }
+  }
+  return targets;
 }
 
 }  // namespace
@@ -72,6 +108,25 @@ Candidates view_candidates(ByteView storage, size_t cell_count) {
   const auto cell_ranks = view_elements<CellRank>(storage.substr(values.size()));
   if (storage.back() == sizeof(float)) return {view_elements<float>(values), cell_ranks};
   return {view_elements<double>(values), cell_ranks};
+}
+
+std::vector<uint64_t> select_target_keys(NumericValueSpan values, uint32_t max_bins) {
+  const ValueReader read_values = create_value_reader(values);
+  std::vector<uint64_t> keys;
+  if (const auto distinct_values = find_distinct_values(read_values, max_bins, ValueCounts::kOmit)) {
+    for (const KeyHistogram::Bucket& bucket : *distinct_values) keys.push_back(bucket.first_key);
+    return keys;
+  }
+  const ValueGrid grid = std::visit([&](auto span) { return fit_grid_to_values(span, max_bins); }, values);
+  const std::vector<uint32_t> cell_counts = count_cell_values(grid, read_values);
+  const TargetLocations targets = locate_targets(std::span(cell_counts).first(grid.get_cell_count()), max_bins);
+  const Bytes storage = select_candidates(grid, read_values, cell_counts, targets.cells);
+  const auto append_keys = [&](auto sorted_values) {
+    for (const uint32_t index : targets.indices) keys.push_back(convert_to_key(sorted_values[index]));
+  };
+  std::visit(append_keys, view_candidates(storage, targets.cells.size()).sorted_values);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  return keys;
 }
 
 }  // namespace exactsplit

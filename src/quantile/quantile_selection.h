@@ -37,4 +37,8 @@ Bytes select_candidates(const ValueGrid& grid, const ValueReader& read_values, s
 // `storage` is the result of select_candidates for `cell_count` cells, at an address that is a multiple of 8.
 Candidates view_candidates(ByteView storage, size_t cell_count);
 
+// Returns in ascending order the keys of all distinct values if there are at most `max_bins`, or else the distinct keys
+// at the target ranks.
+std::vector<uint64_t> select_target_keys(NumericValueSpan values, uint32_t max_bins);
+
 }  // namespace exactsplit

@@ -105,7 +105,7 @@ void fit_segments(std::span<const SampleKey> keys, ValueGrid& grid) {
 }
 
 // Repeatedly halves the cells of the segment that has the most values in a cell.
-void distribute_cells(std::span<const SampleKey> keys, size_t cell_count, size_t max_cell_count, ValueGrid& grid) {
+void distribute_cells(std::span<const SampleKey> keys, size_t cell_count, ValueGrid& grid) {
   std::array<double, kSegmentCount> cell_masses{};
   cell_masses.fill(2);
   for (const SampleKey& sample : keys)
@@ -114,12 +114,12 @@ void distribute_cells(std::span<const SampleKey> keys, size_t cell_count, size_t
   for (size_t used_count = kSegmentCount;;) {
     const size_t segment = std::ranges::max_element(cell_masses) - cell_masses.begin();
     if (cell_masses[segment] == 0) return;
-    const size_t added_count = size_t{1} << (grid.segment_shift - grid.cell_shifts[segment]);
-    if (grid.cell_shifts[segment] == 0 || used_count + added_count > max_cell_count) {
+    if (grid.cell_shifts[segment] == 0) {
       cell_masses[segment] = 0;
       continue;
     }
-    if (used_count + added_count / 2 > cell_count) return;
+    const size_t added_count = size_t{1} << (grid.segment_shift - grid.cell_shifts[segment]);
+    if (used_count + added_count / 2 > cell_count || used_count + added_count > ValueGrid::kMaxCellCount) return;
     used_count += added_count;
     --grid.cell_shifts[segment];
     cell_masses[segment] /= 2;
@@ -145,11 +145,11 @@ size_t choose_cell_count(uint64_t value_count, uint64_t target_count) {
   return std::clamp(geometric_mean * 3 / 2, kMinCellCount, ValueGrid::kMaxCellCount);
 }
 
-ValueGrid fit_value_grid(std::span<const KeyHistogram::Bucket> sample, size_t cell_count, size_t max_cell_count) {
+ValueGrid fit_value_grid(std::span<const KeyHistogram::Bucket> sample, size_t cell_count) {
   ValueGrid grid;
   const std::vector<SampleKey> keys = extract_frequent_value(sample, grid);
   fit_segments(keys, grid);
-  distribute_cells(keys, cell_count, max_cell_count, grid);
+  distribute_cells(keys, cell_count, grid);
   number_cells(grid);
   return grid;
 }

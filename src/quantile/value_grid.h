@@ -44,9 +44,7 @@ struct ValueGrid {
 size_t choose_cell_count(uint64_t value_count, uint64_t target_count);
 
 // Returns a grid of about `cell_count` cells for values like the distinct keys `sample`. The sample affects only speed.
-// Before the frequent value's cell is split, there are at most `max_cell_count`.
-ValueGrid fit_value_grid(std::span<const KeyHistogram::Bucket> sample, size_t cell_count,
-                         size_t max_cell_count = ValueGrid::kMaxCellCount);
+ValueGrid fit_value_grid(std::span<const KeyHistogram::Bucket> sample, size_t cell_count);
 
 void write_value_grid(const ValueGrid& grid, ByteWriter& writer);
 

@@ -257,7 +257,7 @@ void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& colum
   InputBinner input(cache_, std::move(targets));
   const Clock::time_point start_time = Clock::now();
   if (read.values != nullptr) {
-    read.bins.empty() ? input.add_numbers(*read.values, NumericBinner(column.edges)) : input.add_bins(read.bins);
+    input.add_numbers(*read.values, NumericBinner(column.edges));
     if (is_ignored) unverified_offsets.insert(Range{0, rows.size()});
   } else if (column.kind == ColumnKind::kNumeric) {
     input.read_numbers(*context_.dataset, column.name, rows, binners_.get_binner(column), is_ignored, is_sparse);
@@ -471,8 +471,7 @@ void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) co
   context_.blocks->start_prefetches();
 }
 
-void BinSource::insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values,
-                              std::span<const uint16_t> bins) const {
+void BinSource::insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const {
   // `values` lacks the filtered rows, which the blocks of a preparation must have.
   if (is_preparation(context_) && !context_.job->settings.filter.empty()) return;
   if (!is_caching_cheaper_) return;
@@ -482,7 +481,7 @@ void BinSource::insert_column(RowRange shard, const ManifestColumn& column, Nume
   const auto needs_block = [&](const Piece& piece) {
     return !blocks_.contains_block(piece, stored) && should_keep_block(piece, stored, Reuse::kExpected);
   };
-  read_input(*pieces, column, {{0, pieces->pieces.size()}, needs_block, create_inserter(stored), &values, bins}, {});
+  read_input(*pieces, column, {{0, pieces->pieces.size()}, needs_block, create_inserter(stored), &values}, {});
 }
 
 }  // namespace exactsplit

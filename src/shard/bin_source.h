@@ -110,10 +110,8 @@ class BinSource {
   // Starts to read the column's blocks that are on disk.
   void prefetch_column(RowRange shard, const ManifestColumn& column) const;
 
-  // Bins and caches a column whose `values`, one for each row of `shard`, are already in memory. `bins` has their bins,
-  // or is empty.
-  void insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values,
-                     std::span<const uint16_t> bins) const;
+  // Bins and caches a column whose `values`, one for each row of `shard`, are already in memory.
+  void insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const;
 
   // Returns whether this worker has the column's blocks for all rows of `shard`. Then reads need no input.
   [[nodiscard]] bool has_blocks(RowRange shard, const ManifestColumn& column) const;
@@ -158,7 +156,6 @@ class BinSource {
     PieceFilter needs_block;
     BlockConsumer consume_block;
     const NumericBatch* values = nullptr;
-    std::span<const uint16_t> bins;  // Of `values`, or empty.
   };
   void read_input(const ShardPieces& shard, const ManifestColumn& column, const InputRead& read,
                   const BinOutput& output) const;

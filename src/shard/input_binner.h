@@ -33,9 +33,8 @@ class InputBinner {
   // `cache` and the targets' referents must outlive the binner.
   InputBinner(JobCache& cache, std::vector<Target> targets);
 
-  // Their arguments may have any size.
+  // `batch` may have any size.
   void add_numbers(NumericBatch batch, const NumericBinner& binner);
-  void add_bins(std::span<const uint16_t> bins);
   // These read the targets' `rows`, and throw as Dataset's reads do. If `is_sparse`, values are selected before
   // they are binned.
   void read_numbers(const Dataset& dataset, const std::string& column_name, RowRange rows, const NumericBinner& binner,
@@ -48,6 +47,7 @@ class InputBinner {
   // Calls add_part(offset, count) for parts of the next `row_count` rows, each within one batch of the current target.
   template <typename Function>
   void add_rows(size_t row_count, Function add_part);
+  void add_bins(std::span<const uint16_t> bins);
   // Returns the selected ones of the current target's next `values`. The result lies in `values` or in `buffer`.
   template <typename Value>
   std::span<const Value> select_values(std::span<const Value> values, Value* buffer) const;

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "micro/roofline.h"
-#include "quantile/column_selection.h"
 #include "quantile/quantile_search.h"
 #include "quantile/quantile_selection.h"
 #include "quantile/shard_partial.h"
@@ -37,10 +36,7 @@ void benchmark_quantile_single_round(benchmark::State& state) {
   const auto values = generate_values<Value>(state.range(0), static_cast<Distribution>(state.range(1)), random);
   const QuantileSearch search = QuantileSearch::create_single_round(kMaxBins);
   run_against_limit(state, values.size(), kTwoPassLimit,
-                    [&, scratch = std::vector<uint16_t>(ColumnSelection::get_scratch_size(values.size()))]() mutable {
-                      const ColumnSelection selection{std::span(values), search.get_state().max_bins, scratch};
-                      benchmark::DoNotOptimize(search.encode_single_round_decision(selection.get_target_keys()));
-                    });
+                    [&] { benchmark::DoNotOptimize(search.compute_single_round_decision(std::span(values))); });
 }
 
 template <typename Value>

@@ -13,9 +13,8 @@ struct ManifestColumn;
 
 // Called, concurrently and possibly repeatedly, for each shard whose values are still in memory when a column's final
 // edges are known. The callee can then bin the column without decoding it again. `values` has one element for each row.
-// Those of filtered rows are unspecified. `bins` has their bins, or is empty.
-using FrozenColumnCallback = std::function<void(RowRange shard, const ManifestColumn& column, NumericValueSpan values,
-                                                std::span<const uint16_t> bins)>;
+// Those of filtered rows are unspecified.
+using FrozenColumnCallback = std::function<void(RowRange shard, const ManifestColumn& column, NumericValueSpan values)>;
 
 // The steps that compute the exact bin edges of the job's feature and score columns. A JobProgram runs them after its
 // validation step. create_step and apply_decision have the contracts of JobProgram.

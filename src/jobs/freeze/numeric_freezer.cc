@@ -8,7 +8,6 @@
 #include "jobs/freeze/shard_values.h"
 #include "jobs/memory/memory_demand.h"
 #include "model/job.h"
-#include "quantile/column_selection.h"
 #include "quantile/edge_widening.h"
 #include "quantile/quantile_search.h"
 #include "quantile/quantile_selection.h"
@@ -177,21 +176,17 @@ class NumericFreezer : public ColumnFreezer {
     const std::vector<RowRange> shards = values_.list_shards();
     context_.task_runner->run_parallel(shards.size(), [&](size_t index) {
       const SharedBuffer values = values_.find_buffer(shards[index]);
-      if (values) on_frozen_column_(shards[index], column, view_values(*values), {});
+      if (values) on_frozen_column_(shards[index], column, view_values(*values));
     });
   }
 
   [[nodiscard]] Bytes decide_from_all_rows(RowRange shard) const {
     const Buffer all_values = read_shard_values(context_, column_name_, shard);
-    Buffer scratch =
-        context_.cache->allocate_buffer(ColumnSelection::get_scratch_size(shard.size()) * sizeof(uint16_t));
-    ColumnSelection selection(view_values(all_values), context_.job->max_bins, scratch.get_span<uint16_t>());
-    Bytes decision = search_.encode_single_round_decision(selection.get_target_keys());
+    Bytes decision = search_.compute_single_round_decision(view_values(all_values));
     if (on_frozen_column_) {
       QuantileSearch finished_search = search_;
       finished_search.apply_decision(decision);
-      const ManifestColumn column = take_column(finished_search);
-      on_frozen_column_(shard, column, view_values(all_values), selection.take_bins(column.edges));
+      on_frozen_column_(shard, take_column(finished_search), view_values(all_values));
     }
     return decision;
   }

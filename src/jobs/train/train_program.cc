@@ -44,7 +44,9 @@ class TrainProgram final : public StagedProgram {
  public:
   explicit TrainProgram(const JobContext& context)
       : freezing_(context, get_manifest_progress(context),
-                  [this](auto&&... arguments) { source_.insert_column(arguments...); }),
+                  [this](RowRange shard, const ManifestColumn& column, NumericValueSpan values) {
+                    source_.insert_column(shard, column, values);
+                  }),
         context_(freezing_.get_context()),
         source_(context_) {
     add_repeated_stage([this] { return freezing_.create_step(); },

@@ -117,11 +117,11 @@ TEST_F(FreezerTest, UsesSeveralRoundsForOneShardOfLocalInputBecauseWorkersMayJoi
 TEST_F(FreezerTest, PassesFinalColumnsWithValuesToCallbackWhenOneShardCoversAllRows) {
   use_synthetic_input(100'000);
   std::vector<ManifestColumn> columns;
-  const std::string digest = freeze_manifest({}, [&](RowRange shard, const ManifestColumn& column,
-                                                     NumericValueSpan values, std::span<const uint16_t> /*bins*/) {
-    EXPECT_EQ(std::get<std::span<const float>>(values).size(), shard.size());
-    columns.push_back(column);
-  });
+  const std::string digest =
+      freeze_manifest({}, [&](RowRange shard, const ManifestColumn& column, NumericValueSpan values) {
+        EXPECT_EQ(std::get<std::span<const float>>(values).size(), shard.size());
+        columns.push_back(column);
+      });
   EXPECT_EQ(digest, compute_expected_digest());
   EXPECT_EQ(create_manifest(columns).compute_digest(), digest);
   EXPECT_EQ(layouts_.size(), 1);
@@ -138,8 +138,7 @@ TEST_F(FreezerTest, PassesEachCachedShardToCallbackAfterLastRound) {
   job_.columns = {{"x"}};
   RangeSet reported_rows;
   std::vector<ManifestColumn> columns;
-  const auto check_values = [&](RowRange shard, const ManifestColumn& column, NumericValueSpan values,
-                                std::span<const uint16_t> /*bins*/) {
+  const auto check_values = [&](RowRange shard, const ManifestColumn& column, NumericValueSpan values) {
     EXPECT_TRUE(std::ranges::equal(std::get<std::span<const float>>(values), std::views::iota(shard.begin, shard.end)));
     static std::mutex mutex;
     const std::scoped_lock lock(mutex);

@@ -9,9 +9,6 @@
 #include <map>
 #include <random>
 
-#include "quantile/column_selection.h"
-#include "quantile/edge_widening.h"
-#include "quantile/quantile_distinct.h"
 #include "quantile/quantile_selection.h"
 #include "quantile/shard_partial.h"
 #include "unit/quantile/quantile_fixture.h"
@@ -197,63 +194,11 @@ TEST(QuantileSearchTest, ReturnsEqualSingleRoundDecisionsWithAndWithoutPartials)
       EXPECT_EQ(trace.edges, compute_expected_edges(values, 256));
       for (const bool may_narrow : {false, true}) {
         read_rows(values, {0, value_count}, may_narrow, [&](NumericValueSpan span) {
-          std::vector<uint16_t> scratch(ColumnSelection::get_scratch_size(value_count));
-          const ColumnSelection selection(span, 256, scratch);
-          EXPECT_EQ(trace.decisions, std::vector{search.encode_single_round_decision(selection.get_target_keys())});
+          EXPECT_EQ(trace.decisions, std::vector{search.compute_single_round_decision(span)});
         });
       }
     }
   }
-}
-
-// Returns whether the selection has the bins.
-bool check_selection(const std::vector<double>& values, uint32_t max_bins, bool widens_edges) {
-  bool has_bins = false;
-  read_rows(values, {0, values.size()}, /*may_narrow=*/true, [&](NumericValueSpan span) {
-    std::vector<uint16_t> scratch(ColumnSelection::get_scratch_size(values.size()));
-    ColumnSelection selection(span, max_bins, scratch);
-    QuantileSearch search = QuantileSearch::create_single_round(max_bins);
-    search.apply_decision(search.encode_single_round_decision(selection.get_target_keys()));
-    const double max_value = search.get_max_value();
-    std::vector<double> edges = search.take_edges();
-    EXPECT_EQ(edges, compute_expected_edges(values, max_bins));
-    if (widens_edges) widen_edges(edges, max_value);
-    const std::span<const uint16_t> bins = selection.take_bins(edges);
-    has_bins = !bins.empty();
-    const auto find_bin = [&](double value) -> uint16_t {
-      return std::isnan(value) ? edges.size() + 1 : std::ranges::lower_bound(edges, value) - edges.begin();
-    };
-    EXPECT_TRUE(!has_bins || std::ranges::equal(bins, values, {}, {}, find_bin));
-  });
-  return has_bins;
-}
-
-std::vector<double> draw_values_with_nulls(const std::string& distribution, size_t value_count) {
-  std::vector<double> values = draw_values(distribution, value_count);
-  for (size_t index = 0; index < values.size(); index += 13) values[index] = Limits::quiet_NaN();
-  return values;
-}
-
-TEST(ColumnSelectionTest, ReturnsExactBinsOrNoneOnEveryInstructionSet) {
-  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
-    hwy::SetSupportedTargetsForTest(target);
-    for (const auto& [name, distribution] : kDistributions) {
-      SCOPED_TRACE(fmt::format("target={}, distribution={}", hwy::TargetName(target), name));
-      const std::vector<double> values = draw_values_with_nulls(name, 20'011 + std::countr_zero<uint64_t>(target));
-      for (const uint32_t max_bins : {2, 100, 4096}) {
-        const bool has_bins = check_selection(values, max_bins, /*widens_edges=*/false);
-        EXPECT_EQ(has_bins,
-                  !find_distinct_values(create_value_reader(std::span(values)), max_bins, ValueCounts::kOmit));
-        check_selection(values, max_bins, /*widens_edges=*/true);
-      }
-    }
-  }
-  hwy::SetSupportedTargetsForTest(0);
-}
-
-TEST(ColumnSelectionTest, ReturnsExactBinsForLargestMaxBins) {
-  for (const char* const name : {"float32", "heavy value", "near heavy value"})
-    EXPECT_TRUE(check_selection(draw_values_with_nulls(name, 300'000), 65'535, /*widens_edges=*/false)) << name;
 }
 
 TEST(QuantileSearchTest, ReturnsPositiveZeroForNegativeZero) {
