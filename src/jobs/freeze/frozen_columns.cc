@@ -49,7 +49,9 @@ class FrozenColumns::LookupStep final : public Step {
     uint64_t size_bytes = 0;
     for (const ResultDigest& digest : columns_.column_digests_) {
       const std::optional<CachedResult> column = columns_.results_.find_result({digest}, ResultOrigin::kAnyJob);
-      if (!column || (size_bytes += column->content.size()) > columns_.get_max_manifest_bytes()) return {};
+      if (!column) return {};
+      size_bytes += column->content.size();
+      if (size_bytes > columns_.get_max_manifest_bytes()) return {};
       lookup.entries.emplace(lookup.entries.size(), column->content);
     }
     lookup.parts.insert(0);
@@ -57,12 +59,14 @@ class FrozenColumns::LookupStep final : public Step {
   }
 
   bool awaits_other_job(std::span<const TileTask> /*tasks*/) override {
-    columns_.claim_.renew_claim(/*is_counting=*/false);
-    return std::ranges::any_of(columns_.claim_.list_preceding_claims(), [this](const auto& claim) {
+    columns_.claim_.begin_claim();
+    const bool should_wait = std::ranges::any_of(columns_.claim_.list_preceding_claims(), [this](const auto& claim) {
       const auto is_claimed = [&](const ResultDigest& digest) { return claim->columns.contains(digest); };
       return claim->columns.size() <= 2 * columns_.column_digests_.size() &&
              std::ranges::all_of(columns_.column_digests_, is_claimed);
     });
+    columns_.claim_.renew_claim(/*is_ready=*/!should_wait);
+    return should_wait;
   }
 
   Bytes compute_partial(const TileTask& /*task*/, RowRange /*shard*/) override {
