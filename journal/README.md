@@ -20,6 +20,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Guessing the tree](speculation.md)
 - [Screening features in coarse bins](screening.md)
 - [Sibling subtraction](sibling-subtraction.md)
+- [Keeping histograms for later jobs](kept-histograms.md)
 - [Scoring candidates in floating point](scoring-filter.md)
 - [Exact ties](exact-ties.md)
 - [A fingerprint that is finished with each tile](fingerprint.md)

@@ -49,10 +49,10 @@ void TileFinalizer::add_counted_leaves(uint32_t column_index, const SiblingSet& 
     if (has_sums || cache_.needs_all_bins(node_index)) {
       workspace_->decode_sum(summands);
       if (has_sums) leaves_[index].encoded = workspace_->serialize_summand(leaves_[index].buffer);
-      if (cache_.should_keep(node_index)) cache_.add_decoded(column_index, node_index, *workspace_, batch_);
+      if (cache_.should_keep(node_index)) cache_.add_decoded(column_index, node_index, *workspace_, get_open_batch());
     } else {
       workspace_->decode_compact_sum(summands);
-      if (cache_.should_keep(node_index)) cache_.add_summands(column_index, node_index, summands, batch_);
+      if (cache_.should_keep(node_index)) cache_.add_summands(column_index, node_index, summands, get_open_batch());
     }
     score_leaf(column_index, work, index);
   }
@@ -67,25 +67,23 @@ void TileFinalizer::add_counted_leaves(uint32_t column_index, const SiblingSet& 
     // A lookup repeats the subtraction of one sibling, which costs less than an encoding for every first search.
     const bool is_implied = !has_sums && cache_.should_keep(siblings.leaves[work.counted_leaves.front()]);
     if (cache_.is_future_parent(node_index) || (cache_.should_keep(node_index) && !is_implied))
-      cache_.add_decoded(column_index, node_index, *workspace_, batch_);
+      cache_.add_decoded(column_index, node_index, *workspace_, get_open_batch());
     score_leaf(column_index, work, *work.derived_leaf);
   }
 
   for (const ScoredNode& node : work.scored_nodes) {
     if (!is_inner_node(node)) continue;
     sum_leaves(node.leaves);
-    if (cache_.should_keep(node.node_index)) cache_.add_decoded(column_index, node.node_index, *workspace_, batch_);
+    if (cache_.should_keep(node.node_index))
+      cache_.add_decoded(column_index, node.node_index, *workspace_, get_open_batch());
     scorer_->add_histogram(column_index, node.node_index, workspace_->get_decoded());
   }
-  if (batch_.content.size() < kMaxBatchBytes) return;
-  cache_.get_results().insert_batch(batch_);
-  get_empty_batch();
 }
 
 void TileFinalizer::add_cached_node(uint32_t column_index, uint32_t node_index, const HistogramCache::Source& source) {
   cache_.decode_histogram(column_index, node_index, source, *workspace_);
   if (source.parent && cache_.is_future_parent(node_index))
-    cache_.add_decoded(column_index, node_index, *workspace_, batch_);
+    cache_.add_decoded(column_index, node_index, *workspace_, get_open_batch());
   scorer_->add_histogram(column_index, node_index, workspace_->get_decoded());
 }
 
@@ -97,6 +95,12 @@ void TileFinalizer::add_result(const ResultKey& key, ByteView content) {
 ResultEntries TileFinalizer::finish_tile() {
   cache_.get_results().insert_batch(batch_);
   return scorer_->build_entries();
+}
+
+ResultBatch& TileFinalizer::get_open_batch() {
+  if (batch_.content.size() < kMaxBatchBytes) return batch_;
+  cache_.get_results().insert_batch(batch_);
+  return get_empty_batch();
 }
 
 void TileFinalizer::score_leaf(uint32_t column_index, const SiblingWork& work, uint32_t leaf_index) {

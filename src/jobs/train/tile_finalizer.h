@@ -61,6 +61,8 @@ class TileFinalizer {
     Bytes buffer;
   };
 
+  // Returns batch_, after inserting and emptying it if it is full.
+  ResultBatch& get_open_batch();
   // workspace_ holds the leaf.
   void score_leaf(uint32_t column_index, const SiblingWork& work, uint32_t leaf_index);
   void sum_leaves(Range indices);

@@ -68,8 +68,9 @@ TEST_F(ResultCacheTest, EvictsTheLeastRecentlyUsedResultThatIsNotPinned) {
 }
 
 TEST_F(ResultCacheTest, KeepsAThirdOfTheCacheFromBuffersButNotFromReservations) {
-  std::vector<ResultKey> keys;
-  for (int index = 0; index < 7; ++index) keys.push_back(insert_result(results_, std::to_string(index), 1 << 20));
+  std::array<ResultKey, 7> keys{};
+  for (size_t index = 0; index < keys.size(); ++index)
+    keys[index] = insert_result(results_, std::to_string(index), 1 << 20);
   const auto count_results = [&] {
     return std::ranges::count_if(keys, [&](const ResultKey& key) { return results_.contains_group(key.group); });
   };
@@ -89,6 +90,7 @@ TEST_F(ResultCacheTest, IdentifiesANodeByTheBinsThatItsPathAllows) {
   // Each split divides the previous one's left child.
   const auto digest_left_leaf = [&](const std::vector<std::tuple<const ManifestColumn*, uint32_t, bool>>& path) {
     std::vector<LeafSplit> splits;
+    splits.reserve(path.size());
     for (const auto& [column, bin, missing_goes_left] : path) {
       splits.push_back({static_cast<uint32_t>(splits.empty() ? 0 : 2 * splits.size() - 1),
                         create_node_split(*column, bin, missing_goes_left, Criterion::kGini)});
