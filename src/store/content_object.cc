@@ -22,6 +22,20 @@ bool try_put_small_content(Store& store, const std::string& key, ByteView bytes,
   return bytes.size() <= kMaxSmallContentSize && store.try_put_content(key, encode_object(bytes, format_version));
 }
 
+// Returns whether the object at `key` has the size and the checksum of `other`, by its header.
+bool has_header_of(Store& store, const std::string& key, const VerifiedObject& other) {
+  const std::optional<EncodedObject> object = store.open_encoded_object(key, ReadBarrier::kNone);
+  if (!object || object->size != encode_object("").size() + other.size) return false;
+  Bytes header(object->size - other.size, '\0');
+  if (!object->read_range(0, header)) return false;
+  try {
+    check_object(key, header, [&](size_t /*payload_offset*/, uint64_t /*seed*/) { return other.checksum; });
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 bool has_content(Store& store, const std::string& key, const std::function<bool(ByteView)>& is_expected) {
@@ -44,14 +58,23 @@ void put_content_without_barrier(Store& store, const std::string& key, ByteView 
   if (!try_put_small_content(store, key, bytes, format_version)) put_content_object(store, key, bytes, format_version);
 }
 
-void retain_content_object(Store& store, const std::string& key) {
+void retain_content_object(Store& store, const std::string& key, const std::optional<VerifiedObject>& verified_copy) {
   const std::string copy_key = kRetainedPrefix + key;
+  if (verified_copy && verified_copy->key == copy_key && has_header_of(store, key, *verified_copy)) return;
   for (const PutMode mode : {PutMode::kIfAbsent, PutMode::kReplace}) {
     std::optional<Bytes> bytes = store.get_without_barrier(key);
     if (!bytes || (mode == PutMode::kIfAbsent && try_put_small_content(store, copy_key, *bytes, 1))) return;
     const uint64_t checksum = compute_checksum(*bytes);
     if (store.put_encoded_object(copy_key, encode_object_in_place(std::move(*bytes)), mode)) return;
     if (has_content(store, copy_key, [&](ByteView stored) { return compute_checksum(stored) == checksum; })) return;
+  }
+}
+
+std::optional<VerifiedObject> verify_retained_copy(Store& store, const std::string& key, size_t chunk_size) {
+  try {
+    return verify_object(store, kRetainedPrefix + key, chunk_size, ReadBarrier::kDurable);
+  } catch (const Error&) {
+    return std::nullopt;
   }
 }
 

@@ -25,8 +25,12 @@ void put_content_object(Store& store, const std::string& key, ByteView bytes, ui
 void put_content_without_barrier(Store& store, const std::string& key, ByteView bytes, uint32_t format_version = 1);
 
 // Copies the object, which the caller has just verified, to kRetainedPrefix. Does nothing if the store has lost it.
-// Holds one copy of a large content at a time. Has the durability of put_content_without_barrier.
-void retain_content_object(Store& store, const std::string& key);
+// Holds one copy of a large content at a time. Has the durability of put_content_without_barrier. Reads only the
+// object's header if `verified_copy`, a recent result of verify_retained_copy for any key, has the same content.
+void retain_content_object(Store& store, const std::string& key, const std::optional<VerifiedObject>& verified_copy);
+
+// Returns nothing unless the retained copy is intact and durable. Never throws Error.
+std::optional<VerifiedObject> verify_retained_copy(Store& store, const std::string& key, size_t chunk_size);
 
 // All use the retained copy if the object is absent, and the first two also if it is unreadable.
 std::optional<Bytes> read_content_object(Store& store, const std::string& key);

@@ -1,7 +1,10 @@
 #include "worker/engine/outcome_writer.h"
 
+#include "model/job.h"
+#include "model/manifest.h"
 #include "step/program_traits.h"
 #include "store/concurrent_calls.h"
+#include "store/content_object.h"
 #include "worker/engine/apply_outcome.h"
 #include "worker/job_store/job_store.h"
 #include "worker/runtime/log.h"
@@ -33,10 +36,24 @@ auto call_retriable(const auto& store_call) {
   }
 }
 
+// Reading a large manifest takes most of a save. Its copy is read while the program verifies the original.
+std::optional<VerifiedObject> verify_manifest_copy(const JobCompletion& completion, JobLoader& loader) {
+  constexpr uint64_t kMinChunkBytes = uint64_t{512} << 10;
+  constexpr uint64_t kChunkCount = 8;
+  const auto job = loader.get_definition().find_job();
+  if (completion.error || !completion.plan || !job || !job->manifest) return std::nullopt;
+  // The least state includes the stored manifest.
+  const uint64_t chunk_bytes = completion.plan->get_content().job().min_state_bytes() / kChunkCount;
+  if (chunk_bytes < kMinChunkBytes) return std::nullopt;
+  return verify_retained_copy(loader.get_store(), get_manifest_key(*job->manifest),
+                              std::min(chunk_bytes, kChunkCount * kMinChunkBytes));
+}
+
 OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store) {
   const auto record = loader.get_definition().load_record();
   loader.evict_encoded_manifest();
   Outcome outcome;
+  std::optional<VerifiedObject> manifest_copy;
   const auto restore_inventory = [&] { loader.get_dataset_loader().restore_inventory(); };
   const auto build_outcome = [&] { outcome = create_outcome(*completion.executor, completion.error); };
   if (get_program_traits(record->kind).writes_output) {
@@ -44,7 +61,8 @@ OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, Jo
     restore_inventory();
     build_outcome();
   } else {
-    run_concurrently(restore_inventory, build_outcome);
+    run_concurrently(restore_inventory, build_outcome,
+                     [&] { manifest_copy = verify_manifest_copy(completion, loader); });
   }
   // After a restore, a job that has written _SUCCESS has a new host or a later epoch.
   const bool may_be_restored = !completion.is_first_run || (completion.plan && completion.plan->get_epoch() > 1);
@@ -56,7 +74,7 @@ OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, Jo
     outcome.inventory_digest = completion.plan->get_content().job().inventory_digest();
   outcome.run_report.update(
       completion.report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000));
-  return call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome)); })->state;
+  return call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome), manifest_copy); })->state;
 }
 
 // Throws kUnavailable unless the store takes a durable write. `plan` may be null.

@@ -268,7 +268,8 @@ bool JobStore::is_save_complete(const JobRecord& record, const Outcome& outcome)
   return outcome.save_id.empty() || store_.contains(get_save_key(record, outcome));
 }
 
-std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, Outcome outcome) {
+std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, Outcome outcome,
+                                                      const std::optional<VerifiedObject>& manifest_copy) {
   if (outcome.state == OutcomeState::kSucceeded) outcome.result_digest = compute_sha256(outcome.result);
   outcome.job_document = record.job_document;
   outcome.submitter = record.submitter;
@@ -278,13 +279,15 @@ std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, O
   std::string key = get_outcome_key(record.id, 0);
   std::shared_ptr<const Outcome> stored;
   // The put decides, so the probe may miss an outcome.
-  run_concurrently(
-      [&] { store_.check_readable(); },
-      [&] {
-        if (store_.probe_object(key)) stored = find_outcome(record, key);
-      },
-      [&] { visit_bundle_keys(outcome, [this](const std::string& name) { retain_content_object(store_, name); }); },
-      [&] { record_access(store_, record, outcome); });
+  run_concurrently([&] { store_.check_readable(); },
+                   [&] {
+                     if (store_.probe_object(key)) stored = find_outcome(record, key);
+                   },
+                   [&] {
+                     visit_bundle_keys(
+                         outcome, [&](const std::string& name) { retain_content_object(store_, name, manifest_copy); });
+                   },
+                   [&] { record_access(store_, record, outcome); });
   if (!stored) {
     if (outcome.details.contains("manifest")) mark_save(record, outcome);
     const Bytes bytes = encode_outcome(outcome);

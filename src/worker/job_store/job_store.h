@@ -12,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include "store/object_reader.h"
 #include "worker/job_store/job_record.h"
 #include "worker/job_store/job_reservation.h"
 #include "worker/runtime/lru_cache.h"
@@ -69,8 +70,10 @@ class JobStore {
 
   // Stores `outcome` with one put-if-absent and returns the job's durable outcome, which may be an earlier one. If
   // `outcome` names a manifest, the caller has stored that and the inventory as content objects. Throws
-  // kUnavailable if a restore has removed them since. Calls schedule_cleanup.
-  std::shared_ptr<const Outcome> save_outcome(const JobRecord& record, Outcome outcome);
+  // kUnavailable if a restore has removed them since. Calls schedule_cleanup. `manifest_copy` is as for
+  // retain_content_object.
+  std::shared_ptr<const Outcome> save_outcome(const JobRecord& record, Outcome outcome,
+                                              const std::optional<VerifiedObject>& manifest_copy = std::nullopt);
 
   // Returns the durable outcome, or null if the job has none. See Outcome::large_object.
   std::shared_ptr<const Outcome> load_outcome(const JobRecord& record);

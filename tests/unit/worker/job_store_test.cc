@@ -3,6 +3,7 @@
 #include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "store/content_object.h"
+#include "store/object_format.h"
 #include "unit/error_matcher.h"
 #include "unit/wait_until.h"
 #include "unit/worker/service_fixture.h"
@@ -246,6 +247,23 @@ TEST_F(JobStoreTest, IgnoresOutcomeWhoseSaveBeganInAnotherStore) {
   EXPECT_EQ(job_store_.load_outcome(*record), nullptr);
   EXPECT_NE(job_store_.save_outcome(*record, outcome)->save_id, save_id);
   EXPECT_NE(open_job_store().load_outcome(*record), nullptr);
+}
+
+TEST_F(JobStoreTest, ReplacesVerifiedCopyOfManifestUnlessItHasTheSameContent) {
+  Store& store = *node_.store;
+  const std::string key = "manifests/" + compute_sha256("");
+  put_content_object(store, key, "first");
+  EXPECT_FALSE(verify_retained_copy(store, key, /*chunk_size=*/64));
+  retain_content_object(store, key, std::nullopt);
+  for (const std::string content : {"first", "other", "longer"}) {
+    const std::optional<VerifiedObject> copy = verify_retained_copy(store, key, /*chunk_size=*/64);
+    ASSERT_TRUE(copy);
+    put_content_object(store, key, content);
+    retain_content_object(store, key, copy);
+    EXPECT_EQ(store.get(kRetainedPrefix + key), content);
+  }
+  store.put_encoded_object(kRetainedPrefix + key, encode_object("longer") + "x", PutMode::kReplace);
+  EXPECT_FALSE(verify_retained_copy(store, key, /*chunk_size=*/64));
 }
 
 TEST_F(JobStoreTest, RebuildsEntriesOfJobsWhoseOutcomeLacksItsSaveMarker) {
