@@ -11,6 +11,7 @@
 #include "common/hash.h"
 #include "input/dataset.h"
 #include "model/job.h"
+#include "shard/coarse_column.h"
 #include "shard/input_binner.h"
 #include "shard/row_strata.h"
 
@@ -64,28 +65,6 @@ std::string create_state_prefix(std::span<const RowRange> sample) {
   if (sample.empty()) return "";
   return fmt::format("sample/{:x}/",
                      compute_checksum({reinterpret_cast<const char*>(sample.data()), sample.size_bytes()}));
-}
-
-// Returns a consumer of the bins of `fine` that passes those of `coarse` to `consume`.
-BinConsumer coarsen_bins(const ManifestColumn& fine, const ManifestColumn& coarse, const BinConsumer& consume) {
-  if (!consume) return {};
-  std::vector<uint16_t> coarse_bins;
-  coarse_bins.reserve(fine.get_bin_count());
-  for (size_t bin = 0; bin < coarse.edges.size(); ++bin) {
-    const auto edges = std::ranges::equal_range(fine.edges, coarse.edges[bin]);
-    if (edges.empty()) throw_internal("cannot coarsen column {:?}: it lacks an edge", fine.name);
-    coarse_bins.resize(edges.end() - fine.edges.begin(), bin);
-  }
-  coarse_bins.resize(fine.edges.size() + 1, coarse.edges.size());
-  coarse_bins.push_back(coarse.get_missing_bin());
-  return [coarse_bins = std::move(coarse_bins), &consume](std::span<const uint16_t> bins) {
-    alignas(64) std::array<uint16_t, kMaxBatchRows> batch;
-    for (size_t offset = 0; offset < bins.size(); offset += batch.size()) {
-      const std::span<const uint16_t> part = bins.subspan(offset, std::min(batch.size(), bins.size() - offset));
-      std::ranges::transform(part, batch.begin(), [table = coarse_bins.data()](uint16_t bin) { return table[bin]; });
-      consume({batch.data(), part.size()});
-    }
-  };
 }
 
 RowRange join_rows(const ShardPieces& shard, Range indices) {
@@ -311,8 +290,8 @@ void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse 
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   const BlockColumn& stored = describe_column(column);
   const auto coarsen_output = [&]() -> BinOutput {
-    return {output.selection, coarsen_bins(*stored.column, column, output.consume),
-            coarsen_bins(*stored.column, column, output.observe)};
+    return {output.selection, coarsen_bins(*stored.column, output.consume),
+            coarsen_bins(*stored.column, output.observe)};
   };
   // Binning by coarse edges is faster, but yields no block for the other jobs.
   if (stored.column != &column && blocks_.is_shared())

@@ -87,7 +87,7 @@ class BinSource {
   // Returns the stratum index of each row. Requires has_strata.
   [[nodiscard]] std::vector<uint8_t> list_strata(RowRange shard) const;
 
-  // Lets the blocks of `fine` supply `coarse`, whose edges are some of its edges. Requires a sample. Call it between
+  // Lets the blocks of `fine` supply `coarse`, which is coarsen_column(fine). Requires a sample. Call it between
   // steps.
   void add_coarse_column(const ManifestColumn& coarse, const ManifestColumn& fine) { fine_columns_[&coarse] = &fine; }
 

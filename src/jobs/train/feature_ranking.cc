@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <ranges>
 
 #include "jobs/train/pass_step.h"
 #include "scoring/search/split_searcher.h"
@@ -18,6 +19,9 @@ constexpr size_t kFeaturesPerCandidate = 5;
 constexpr float kMinGainShare = 0.3;
 // A gain is noise unless it exceeds the median by this multiple of the distance from the lower quartile to the median.
 constexpr float kNoiseSpreadCount = 4;
+// A holder has at most this multiple of the mean number of candidates, and one more.
+constexpr double kLoadMargin = 1.1;
+constexpr size_t kCandidatesPerSubstitute = 5;
 // A gain is encoded as the upper half of a float32.
 constexpr int kDroppedBits = 16;
 
@@ -61,6 +65,28 @@ float compute_min_gain(std::vector<float> gains, uint32_t level_count) {
   // Features without a balanced split have the gain 0 and inflate the spread, so the median bounds the margin.
   const float margin = std::min(*median, kNoiseSpreadCount * (*median - *quartile));
   return std::clamp(*median + margin, negligible_gain, best_gain);
+}
+
+size_t find_max_holder_load(std::span<const uint32_t> features, std::span<const uint32_t> holders) {
+  std::vector<size_t> loads(std::ranges::max(holders) + 1);
+  for (const uint32_t index : features) ++loads[holders[index]];
+  return std::ranges::max(loads);
+}
+
+// Returns about as many of `ranked_features` as its first `count`, and as likely to include the winners, with fewer on
+// the busiest holder (journal/short-steps.md). The better half of those always stays.
+std::vector<uint32_t> balance_candidates(std::span<const uint32_t> ranked_features, size_t count,
+                                         std::span<const uint32_t> holders) {
+  std::vector<size_t> loads(std::ranges::max(holders) + 1);
+  const size_t even_load =
+      1 + static_cast<size_t>(std::ceil(kLoadMargin * static_cast<double>(count) / static_cast<double>(loads.size())));
+  const size_t max_load = std::clamp(even_load, find_max_holder_load(ranked_features.first(count / 2), holders),
+                                     find_max_holder_load(ranked_features.first(count), holders));
+  std::vector<uint32_t> candidates;
+  for (const uint32_t index : ranked_features | std::views::take(count + count / kCandidatesPerSubstitute)) {
+    if (++loads[holders[index]] <= max_load) candidates.push_back(index);
+  }
+  return candidates;
 }
 
 NodeGains decode_feature_gains(ByteView entry) {
@@ -161,7 +187,7 @@ void FeatureRanking::add_decision(const ResultEntries& decision) {
 }
 
 std::vector<uint32_t> FeatureRanking::select_candidates(const Tree& tree, std::span<const uint32_t> nodes,
-                                                        uint32_t end_depth) const {
+                                                        uint32_t end_depth, std::span<const uint32_t> holders) const {
   std::vector<double> scores(feature_count_);
   std::vector<bool> is_near_best(feature_count_);
   for (const uint32_t subtree_index : nodes) {
@@ -180,10 +206,17 @@ std::vector<uint32_t> FeatureRanking::select_candidates(const Tree& tree, std::s
   }
   std::vector<uint32_t> candidates;
   for (uint32_t index = 0; index < feature_count_; ++index) {
-    if (is_near_best[index]) candidates.push_back(index);
+    if (is_near_best[index] || scores[index] > 0) candidates.push_back(index);
   }
-  std::ranges::stable_sort(candidates, std::greater(), [&](uint32_t index) { return scores[index]; });
+  std::ranges::stable_sort(candidates, std::greater(),
+                           [&](uint32_t index) { return std::pair<bool, double>(is_near_best[index], scores[index]); });
   candidates.resize(std::min(candidates.size(), 1 + (feature_count_ - 1) / kFeaturesPerCandidate));
+  const size_t count = std::min<size_t>(candidates.size(), std::ranges::count(is_near_best, true));
+  if (holders.empty()) {
+    candidates.resize(count);
+  } else {
+    candidates = balance_candidates(candidates, count, holders);
+  }
   std::ranges::sort(candidates);
   return candidates;
 }

@@ -56,9 +56,11 @@ class FeatureRanking {
   void add_decision(const ResultEntries& decision);
 
   // Returns the ascending indices of at most a fifth of the features: those most likely to win in and below `nodes`,
-  // above `end_depth`.
+  // above `end_depth`. `holders` is empty, or has the index of each feature's holder in a row group. A step waits for
+  // the holder with the most candidates, so that one omits its least likely ones, and the others add some.
   [[nodiscard]] std::vector<uint32_t> select_candidates(const Tree& tree, std::span<const uint32_t> nodes,
-                                                        uint32_t end_depth) const;
+                                                        uint32_t end_depth,
+                                                        std::span<const uint32_t> holders = {}) const;
 
  private:
   size_t feature_count_;

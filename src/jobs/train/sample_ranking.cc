@@ -4,20 +4,10 @@
 
 #include "input/dataset.h"
 #include "jobs/train/column_step.h"
-#include "jobs/train/feature_ranking.h"
+#include "shard/coarse_column.h"
 
 namespace exactsplit {
 namespace {
-
-constexpr size_t kSampleBinCount = 16;
-
-ManifestColumn coarsen_column(const ManifestColumn& column) {
-  ManifestColumn coarse_column{.name = column.name, .kind = column.kind};
-  for (size_t index = 1; index < kSampleBinCount; ++index) {
-    coarse_column.edges.push_back(column.edges[index * (column.edges.size() + 1) / kSampleBinCount - 1]);
-  }
-  return coarse_column;
-}
 
 // Returns the entry of one feature in one node: its ranking gain and its significance.
 Bytes encode_rank(const Settings& settings, const std::optional<Split>& split) {
@@ -103,8 +93,7 @@ std::unique_ptr<Step> SampleRanking::create_step(double progress) const {
   return create_column_step({source_, tree_, nodes_, features_, rank_column}, "sample", progress);
 }
 
-std::vector<uint32_t> SampleRanking::select_candidates(const ResultEntries& decision, uint32_t end_depth,
-                                                       bool is_forced) const {
+std::optional<FeatureRanking> SampleRanking::read_decision(const ResultEntries& decision, bool is_forced) const {
   FeatureRanking ranking(features_.size());
   std::vector<bool> is_significant(tree_->size());
   for (const auto& [key, entry] : decision) {
@@ -113,8 +102,9 @@ std::vector<uint32_t> SampleRanking::select_candidates(const ResultEntries& deci
     ranking.set_gain(node_index, key >> 32, reader.read_fixed<float>());
     if (reader.read_fixed<float>() > 1) is_significant.at(node_index) = true;
   }
-  if (!is_forced && !has_majority(*tree_, nodes_, [&](uint32_t index) { return is_significant[index]; })) return {};
-  return ranking.select_candidates(*tree_, nodes_, end_depth);
+  if (!is_forced && !has_majority(*tree_, nodes_, [&](uint32_t index) { return is_significant[index]; }))
+    return std::nullopt;
+  return ranking;
 }
 
 }  // namespace exactsplit

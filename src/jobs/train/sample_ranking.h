@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "input/stripe_map.h"
+#include "jobs/train/feature_ranking.h"
 #include "jobs/train/pass_step.h"
 
 namespace exactsplit {
@@ -23,10 +25,8 @@ class SampleRanking {
   // The step must not outlive the ranking.
   [[nodiscard]] std::unique_ptr<Step> create_step(double progress) const;
 
-  // Returns the indices of the features that may win above `end_depth`, given the step's decision. Unless `is_forced`,
-  // returns none if the sample shows only noise.
-  [[nodiscard]] std::vector<uint32_t> select_candidates(const ResultEntries& decision, uint32_t end_depth,
-                                                        bool is_forced) const;
+  // Returns the features' gains in the nodes. Unless `is_forced`, returns nothing if the sample shows only noise.
+  [[nodiscard]] std::optional<FeatureRanking> read_decision(const ResultEntries& decision, bool is_forced) const;
 
  private:
   StratumSpan strata_;

@@ -215,6 +215,22 @@ uint32_t find_max_bin_count(ColumnSpan columns) {
   return std::ranges::max(columns, {}, &ManifestColumn::get_bin_count)->get_bin_count();
 }
 
+std::vector<uint32_t> predict_holders(const TilePlanInput& input, ColumnSpan columns) {
+  const uint32_t width = input.cluster.row_group_width;
+  if (width == 1) return {};
+  std::vector<uint32_t> holders;
+  std::map<uint32_t, uint32_t> group_holders;
+  for (const ManifestColumn* column : columns) group_holders[holders.emplace_back(input.find_column_group(*column))];
+  uint32_t run_count = 0;
+  for (size_t rank = 0; uint32_t& holder : group_holders | std::views::values) {
+    if (compute_run_offset(rank, group_holders.size(), width) == 0) ++run_count;
+    holder = input.has_adjacent_groups ? run_count - 1 : rank % width;
+    ++rank;
+  }
+  for (uint32_t& holder : holders) holder = group_holders.at(holder);
+  return holders;
+}
+
 std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
                                       std::span<const NodeSetSize> node_sets) {
   // A holder would count the rows of its whole row group, while the others wait (journal/short-steps.md).

@@ -44,6 +44,10 @@ TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass
 
 uint32_t find_max_bin_count(ColumnSpan columns);
 
+// Returns the index in its row group of each column's holder, if the members are equally fast and have dealt the column
+// groups of all `columns` out among them. The result is empty if members count their own rows.
+std::vector<uint32_t> predict_holders(const TilePlanInput& input, ColumnSpan columns);
+
 // Cuts `columns` x `node_sets` into tiles (journal/tile-shape.md). All columns share the same batches of node sets, and
 // with fixed owners a column's group_index does not depend on `node_sets`. A tile's columns are in one column group if
 // the job has row groups, except that each member counts its own rows of a few columns without fixed owners. A tile

@@ -1,9 +1,10 @@
 #include "jobs/train/tree_guesser.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "counting/statistic.h"
-#include "jobs/train/feature_ranking.h"
+#include "jobs/train/tile_plan.h"
 
 namespace exactsplit {
 namespace {
@@ -72,14 +73,42 @@ uint32_t TreeGuesser::get_end_depth() const {
   return std::min(max_depth_, grower_.get_complete_depth() + kMaxLevelCount);
 }
 
+std::vector<uint32_t> TreeGuesser::select_candidates(const FeatureRanking& ranking, const Tree& tree,
+                                                     std::span<const uint32_t> nodes, uint32_t end_depth) const {
+  return ranking.select_candidates(
+      tree, nodes, end_depth,
+      predict_holders(create_tile_plan_input(search_.source, /*is_first_pass=*/false), search_.features));
+}
+
+// The sample has ranked the features in the first level's own nodes, so few can win there. Without the others'
+// histograms the second level counts both children, which costs less than counting their parent and one child.
+void TreeGuesser::apply_sample(const ResultEntries& decision) {
+  const std::optional<FeatureRanking> ranking = sample_ranking_->read_decision(decision, is_forced_);
+  if (!ranking) return;
+  const auto select_above = [&](uint32_t depth) {
+    return select_candidates(*ranking, *grower_.get_tree(), grower_.get_frontier(), depth);
+  };
+  const std::vector<uint32_t> first_candidates = select_above(grower_.get_complete_depth() + 1);
+  std::vector<uint32_t> candidates = select_above(get_end_depth());
+  if (first_candidates.empty() || 3 * first_candidates.size() > 2 * candidates.size()) return start_guess(candidates);
+  start_guess(first_candidates);
+  deeper_candidates_ = std::move(candidates);
+}
+
 void TreeGuesser::start_guess(std::span<const uint32_t> feature_indices) {
   if (feature_indices.empty()) return;
   ++guess_count_;
+  deeper_candidates_.clear();
+  start_search(feature_indices, grower_.get_tree(), grower_.get_frontier());
+}
+
+void TreeGuesser::start_search(std::span<const uint32_t> feature_indices, TreePointer tree,
+                               std::vector<uint32_t> frontier) {
   candidates_.clear();
   for (const uint32_t index : feature_indices) candidates_.push_back(search_.features[index]);
   candidate_grower_.emplace(
       SearchInput{search_.source, search_.settings, search_.strata, candidates_, search_.fixed_tree}, max_depth_,
-      grower_.get_tree(), grower_.get_frontier());
+      std::move(tree), frontier);
 }
 
 std::unique_ptr<Step> TreeGuesser::create_step(ProgressRange progress) {
@@ -99,12 +128,14 @@ std::unique_ptr<Step> TreeGuesser::create_step(ProgressRange progress) {
 }
 
 void TreeGuesser::apply_decision(const ResultEntries& decision) {
-  if (sample_ranking_) return start_guess(sample_ranking_->select_candidates(decision, get_end_depth(), is_forced_));
+  if (sample_ranking_) return apply_sample(decision);
   const std::vector<uint32_t> split_nodes = candidate_grower_->apply_decision(decision);
   const TreePointer tree = candidate_grower_->get_tree();
   if (!is_predictable(*tree, split_nodes) || !fits_in_tile(*tree)) return candidate_grower_.reset();
   guess_ = tree;
   ++guessed_level_count_;
+  if (!deeper_candidates_.empty())
+    start_search(std::exchange(deeper_candidates_, {}), tree, candidate_grower_->get_frontier());
 }
 
 void TreeGuesser::observe_pass(const ResultEntries& decision) {
@@ -124,7 +155,7 @@ void TreeGuesser::observe_pass(const ResultEntries& decision) {
   if (!is_predictable(tree, shallowest_parents)) return;
   FeatureRanking ranking(search_.features.size());
   ranking.add_decision(decision);
-  start_guess(ranking.select_candidates(*guess, refuted_nodes, get_end_depth()));
+  start_guess(select_candidates(ranking, *guess, refuted_nodes, get_end_depth()));
 }
 
 }  // namespace exactsplit

@@ -41,7 +41,12 @@ class TreeGuesser {
   [[nodiscard]] bool fits_in_tile(const Tree& guess) const;
   // Returns the depth of the leaves of the next guess, below the shallowest nodes of the frontier.
   [[nodiscard]] uint32_t get_end_depth() const;
+  [[nodiscard]] std::vector<uint32_t> select_candidates(const FeatureRanking& ranking, const Tree& tree,
+                                                        std::span<const uint32_t> nodes, uint32_t end_depth) const;
+  void apply_sample(const ResultEntries& decision);
   void start_guess(std::span<const uint32_t> feature_indices);
+  // Searches these features below `frontier` of `tree`.
+  void start_search(std::span<const uint32_t> feature_indices, TreePointer tree, std::vector<uint32_t> frontier);
 
   SearchInput search_;
   const TreeGrower& grower_;
@@ -49,6 +54,7 @@ class TreeGuesser {
   uint32_t max_depth_;  // Of a guess. A pass searches its leaves, so the last level needs none.
   std::optional<SampleRanking> sample_ranking_;
   std::vector<const ManifestColumn*> candidates_;
+  std::vector<uint32_t> deeper_candidates_;  // They replace candidates_ after the first level, unless they are none.
   std::optional<TreeGrower> candidate_grower_;
   TreePointer guess_;
   uint32_t guessed_level_count_ = 0;

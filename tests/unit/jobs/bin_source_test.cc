@@ -15,6 +15,7 @@
 #include "input/stripe_map.h"
 #include "model/job.h"
 #include "shard/block_export.h"
+#include "shard/coarse_column.h"
 #include "unit/jobs/simulated_cluster.h"
 
 namespace exactsplit {
@@ -148,16 +149,23 @@ TEST(BinSourceTest, PassesSelectedBinsOnceWhicheverBlocksExist) {
   }
 }
 
+ManifestColumn create_fine_column() {
+  std::vector<double> edges(200);
+  std::iota(edges.begin(), edges.end(), 580);
+  return create_numeric_column("risk_score", edges);
+}
+
 TEST(BinSourceTest, ReadsCoarseColumnOfSampleFromFineBlocks) {
   const BlockWorker worker;
-  const ManifestColumn coarse{.name = worker.column.name, .edges = {300, 500, 700}};
+  const ManifestColumn fine = create_fine_column();
+  const ManifestColumn coarse = coarsen_column(fine);
   BinSource sample(worker.context, {{10, 5000}, {9000, kMaxStripeRows + 7}, {2 * kMaxStripeRows, kRowCount}});
-  sample.add_coarse_column(coarse, worker.column);
+  sample.add_coarse_column(coarse, fine);
   const std::vector<uint16_t> expected =
       sample.order_rows<uint16_t>(kAllRows, worker.bin_input(sample, kAllRows, coarse));
   EXPECT_EQ(read_bins(sample, kAllRows, coarse), expected);
   EXPECT_FALSE(sample.has_blocks(kAllRows, coarse));
-  worker.source.prepare_blocks(kAllRows, worker.column);
+  worker.source.prepare_blocks(kAllRows, fine);
   EXPECT_TRUE(sample.has_blocks(kAllRows, coarse));
   EXPECT_EQ(read_bins(sample, kAllRows, coarse), expected);
 }
@@ -165,19 +173,20 @@ TEST(BinSourceTest, ReadsCoarseColumnOfSampleFromFineBlocks) {
 TEST(BinSourceTest, SampleOfSharedScanLeavesFineBlocksForOtherJob) {
   const BlockWorker first;
   const BlockWorker second(first.storage);
-  const ManifestColumn coarse{.name = first.column.name, .edges = {300, 500, 700}};
+  const ManifestColumn fine = create_fine_column();
+  const ManifestColumn coarse = coarsen_column(fine);
   const auto check_sample = [&](const BlockWorker& worker, bool has_blocks) {
     BinSource sample(worker.context, {{10, 5000}, {9000, kMaxStripeRows + 7}, {2 * kMaxStripeRows, kRowCount}});
-    sample.add_coarse_column(coarse, worker.column);
+    sample.add_coarse_column(coarse, fine);
     EXPECT_EQ(sample.has_blocks(kAllRows, coarse), has_blocks);
     EXPECT_EQ(read_bins(sample, kAllRows, coarse),
               sample.order_rows<uint16_t>(kAllRows, worker.bin_input(sample, kAllRows, coarse)));
   };
   check_sample(first, /*has_blocks=*/false);
   check_sample(second, /*has_blocks=*/true);
-  EXPECT_TRUE(second.source.has_blocks({2 * kMaxStripeRows, kRowCount}, second.column));
+  EXPECT_TRUE(second.source.has_blocks({2 * kMaxStripeRows, kRowCount}, fine));
   const BlockWorker alone;
-  EXPECT_EQ(read_bins(second.source, kAllRows, second.column), read_bins(alone.source, kAllRows, alone.column));
+  EXPECT_EQ(read_bins(second.source, kAllRows, fine), read_bins(alone.source, kAllRows, fine));
 }
 
 TEST(BinSourceTest, SharedScanBuildsEachBlockOnceAlthoughBlocksExceedMemory) {

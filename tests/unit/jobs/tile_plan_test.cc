@@ -52,6 +52,18 @@ TEST_F(TilePlanTest, CountsFewColumnsByRowsUnlessTheirOwnersAreFixed) {
   EXPECT_EQ(find_column_group(23), 7);
 }
 
+TEST_F(TilePlanTest, PredictsHoldersThatTakeTurnsOrHaveRuns) {
+  const auto list_holders = [this] {
+    input_.find_column_group = [index = 0](const ManifestColumn&) mutable { return 10 + index++ / 2 * 3; };
+    return predict_holders(input_, std::vector<const ManifestColumn*>(9, &column_));
+  };
+  EXPECT_THAT(list_holders(), testing::IsEmpty());
+  input_.cluster.row_group_width = 3;
+  EXPECT_THAT(list_holders(), testing::ElementsAre(0, 0, 1, 1, 2, 2, 0, 0, 1));
+  input_.has_adjacent_groups = true;
+  EXPECT_THAT(list_holders(), testing::ElementsAre(0, 0, 0, 0, 1, 1, 1, 1, 2));
+}
+
 TEST_F(TilePlanTest, CoversEachHistogramOnceWithStableGroupsAndBoundedPartials) {
   constexpr size_t kColumnCount = 50;
   for (const uint64_t node_set_count : {1, 16, 4096}) {
