@@ -4,7 +4,7 @@
 
 All runs used realistic 3M x 600 on 2 workers with 2 threads and 1 GiB each, so a worker had the 1.5M rows of the local size. Its blocks take 2.4 GB, and
 the input 5.6 GB. The machine and its disk were busy with other work, and **each figure is one run**, so trust the bytes more than the seconds. Prepared runs
-forced direct I/O, as for blocks that exceed the page cache. Policies were equal in all runs of a row. `bench/shared_scans.py` repeats such runs.
+forced direct I/O, as for blocks that exceed the page cache. The runs of three and four jobs without a manifest or under "What failed" had 1.5 GiB. Policies were equal in all runs of a row. `bench/shared_scans.py` repeats such runs.
 
 | 8 prepared searches with different root splits | Seconds | CPU seconds | Disk GB | Input GB |
 |---|---|---|---|---|
@@ -46,10 +46,10 @@ The thread's time is charged to the job that gave it away. Otherwise the leader,
 - **One order of columns for all passes,** so that first and later passes could share. One search took 1.4 to 2.0 s instead of 1.35 to 1.5, so later passes keep their spread order,
   and wait for first passes. That order depended on the number of tiles, and now depends only on the columns.
 - **Stealing.** A job whose worker was busy with the others looked idle, and stole tasks whose blocks it had to build. Four unprepared jobs read 10 to 11 GB, and 8.7 GB once such members stopped stealing.
+- **Evicting one block for each new one.** The search passes all retained blocks, and took 4% of the CPU time. Freeing 1/64 of the cache at once takes 0.9%.
 
 ## Left
 
-- Eight mixed variants from the page cache took 1.8 s each, as one does alone. They count 30% fewer cells, but sharing a read gains little there, and four jobs leave little memory for parents' histograms.
-- Each displaced block walks the retained ones in the cache's list, which took 4% of the CPU time.
+- Eight mixed variants from the page cache took 1.1 to 1.8 s each, and one alone 1.7 s (6.1 s in release 0.5.0, whose eight were not timed). They count 30% fewer cells, but sharing a read gains little there, and four jobs leave little memory for parents' histograms.
 - Label, treatment and filter columns are read once for each distinct filter and label. Jobs that freeze with different filters have different edges, and share nothing.
 - The loader of S3 blocks shares through the same order and claims, which was not measured.

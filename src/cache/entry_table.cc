@@ -11,6 +11,7 @@ namespace {
 
 // A lower entry limit would free little memory, and make jobs read their input repeatedly.
 constexpr uint64_t kMinEntryLimitBytes = uint64_t{16} << 20;
+constexpr uint64_t kDisplacementCapacityDivisor = 64;
 // Results within this fraction of the capacity displace buffers, and are not displaced by them.
 constexpr uint64_t kResultCapacityDivisor = 3;
 
@@ -267,7 +268,14 @@ uint64_t EntryTable::sum_finished_bytes() const {
 }
 
 bool EntryTable::make_room(const SpaceRequest& request, bool is_entry) {
-  auto victims = select_victims(request, is_entry);
+  std::optional<std::vector<const Entry*>> victims;
+  // Each search passes all blocks that a shared scan retains, so it also makes room for the next ones.
+  if (request.displaces_buffers && get_used_bytes() + request.size_bytes > capacity_bytes_) {
+    SpaceRequest larger_request = request;
+    larger_request.size_bytes += capacity_bytes_ / kDisplacementCapacityDivisor;
+    victims = select_victims(larger_request, is_entry);
+  }
+  if (!victims) victims = select_victims(request, is_entry);
   // High-priority entries may exceed the entry limit, because recreating one can decompress a whole file.
   if (!victims && is_entry && request.priority == EntryPriority::kHigh)
     victims = select_victims(request, /*is_entry=*/false);
