@@ -270,11 +270,15 @@ void Proposer::fail_attempt(PlanBlocker blocker, Seconds max_snapshot_age) {
   if (!is_required() || (proposal_.takeover && !is_queued)) return become_idle();
   takeover_requester_.record_attempt(blocker.kind);
   selector_.restart_if_exhausted(snapshot_);
+  const wire::Poll::Mode previous_mode = select_poll_mode();
   proposal_.blocker = std::move(blocker);
   // Busy workers delay their replies to a queued job and keep room for it, which a backoff would leave unused.
   const uint32_t failure_count = proposal_.failure_count = is_queued ? 1 : proposal_.failure_count + 1;
   const double jitter = static_cast<double>(compute_checksum(state_.options.job_id, failure_count) % 1024) / 1024;
-  const Seconds backoff = state_.options.timeouts.failure / 64 * (1U << std::min(failure_count, 5U));
+  const bool begins_preemption =
+      previous_mode != wire::Poll::PREEMPTING && select_poll_mode() == wire::Poll::PREEMPTING;
+  const Seconds backoff =
+      begins_preemption ? 0 : state_.options.timeouts.failure / 64 * (1U << std::min(failure_count, 5U));
   phase_.emplace<Scheduled>(state_.now + proposal_.delay + backoff * (0.5 + 0.5 * jitter), max_snapshot_age);
 }
 

@@ -23,6 +23,8 @@ constexpr double kMaxLeadSeconds = 1;
 constexpr double kMaxShareCreditSeconds = 0.05;
 // The ratio of the times of two adjacent priorities.
 constexpr double kPriorityWeight = 16;
+// A job waits about this long for its peers between two tasks. A task that started meanwhile would delay its next one.
+constexpr std::chrono::milliseconds kAnticipationDuration{50};
 // A task keeps its thread for this long while a job of at most its priority waits. Ending it costs an encoding and a
 // merge.
 constexpr double kTimeSliceSeconds = 1;
@@ -185,10 +187,19 @@ void TaskPool::change_running_count(Group& group, int change) {
   is_preemption_possible = urgent_.running_count + regular_.running_count > thread_count_;
 }
 
+bool TaskPool::is_deferred(const QueueState& queue) const {
+  if (queue.is_urgent || queue.is_cancelled || has_blocked_input_ || is_stopping_ || urgent_credit_seconds_ <= 0 ||
+      get_priority_level(queue.job_class.priority) >= urgent_.priority_level ||
+      urgent_.priority_level != get_priority_level(JobPriority::kHigh))
+    return false;
+  return urgent_.running_count != 0 ||
+         std::chrono::steady_clock::now() - task_end_times_.at(urgent_.priority_level) < kAnticipationDuration;
+}
+
 bool TaskPool::can_serve(ThreadKind kind, const QueueState& queue) const {
   if (queue.running_count >= thread_count_) return false;
   if (kind == ThreadKind::kReplacement) return !queue.is_input_blocked || queue.is_cancelled;
-  if (!may_use_urgent_thread(queue)) return kind == ThreadKind::kRegular;
+  if (!may_use_urgent_thread(queue)) return kind == ThreadKind::kRegular && !is_deferred(queue);
   return urgent_.running_count < thread_count_;
 }
 
@@ -259,6 +270,10 @@ void TaskPool::run_tasks(const std::shared_ptr<void>& scratch_memory) {
       run_next_task(queue, *thread, lock);
     } else if (is_stopping_) {
       break;
+    } else if (!is_urgent_thread && std::ranges::any_of(ready_queues_, [this](const auto& ready) {
+                 return ready->running_count < thread_count_ && !ready->is_urgent;
+               })) {
+      regular_.task_available.wait_for(lock, kAnticipationDuration / 5);  // That queue is deferred.
     } else {
       (is_urgent_thread ? urgent_ : regular_).task_available.wait(lock);
     }
@@ -403,6 +418,7 @@ bool TaskQueue::should_release_thread(double task_seconds) const {
   // The job has become urgent, or is no longer urgent, since the task started.
   if (TaskPool::current_group != &pool_.get_group(*state_)) return true;
   pool_.update_urgent_credit();
+  if (pool_.is_deferred(*state_)) return true;
   return std::ranges::any_of(pool_.ready_queues_, [&](const auto& queue) {
     if (queue == state_ || (queue->is_urgent != state_->is_urgent && !pool_.can_serve(TaskPool::current_kind, *queue)))
       return false;

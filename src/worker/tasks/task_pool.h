@@ -116,6 +116,8 @@ class TaskPool final : private Preemptor {
   std::shared_ptr<QueueState> select_queue(ThreadKind kind);
   // Returns `selected`, or the queue of its priority and scan to which it leaves the thread.
   std::shared_ptr<QueueState> select_queue_in_scan(const std::shared_ptr<QueueState>& selected);
+  // Returns whether `queue` leaves even idle threads to an urgent job of high priority.
+  [[nodiscard]] bool is_deferred(const QueueState& queue) const;
   [[nodiscard]] bool can_serve(ThreadKind kind, const QueueState& queue) const;
   // Returns whether `queue` is far enough ahead of a ready one of its share to lose its precedence.
   [[nodiscard]] bool has_exhausted_lead(const QueueState& queue) const;

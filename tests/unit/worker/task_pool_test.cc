@@ -200,6 +200,19 @@ TEST(TaskPoolTest, GivesMostOfTheThreadToTheHigherPriorityWithoutStarvingTheLowe
   }
 }
 
+TEST(TaskPoolTest, ResumesALowerPriorityAfterTheLastTaskOfAHighOne) {
+  std::atomic<int> finished_count = 0;
+  TaskPool pool(2);
+  TaskQueue normal_job(pool, std::make_shared<ActivityRecorder>(2));
+  TaskQueue high_job(pool, std::make_shared<ActivityRecorder>(2));
+  high_job.set_class({.priority = JobPriority::kHigh, .is_urgent = true});
+  normal_job.submit_task(0, [&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));  // Earns the credit.
+    high_job.submit_task(0, [&] { normal_job.submit_task(0, [&] { ++finished_count; }); });
+  });
+  EXPECT_TRUE(wait_until([&] { return finished_count == 1; }));
+}
+
 TEST(TaskPoolTest, SharesTheThreadBetweenSubmittersWhateverTheirJobCounts) {
   std::vector<JobClass> job_classes(9, {.submitter = "ada"});
   job_classes.push_back({.submitter = "ben"});
