@@ -75,6 +75,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Holding the memory limit with large histograms](memory-limit.md)
 - [Bounded mergers](bounded-mergers.md)
 - [Small jobs beside a large one](small-jobs.md)
+- [Priorities, fair shares and one admission rule](scheduling.md)
 - [Shared scans](shared-scans.md)
 
 ## Reduction and placement

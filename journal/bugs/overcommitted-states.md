@@ -13,7 +13,7 @@ If its need exceeded its estimate, it is then [admitted for that need](queue-blo
 queued again, and waits until they and overcommitted requests have freed their memory. The two loads now peak at 393 and 141 MiB.
 
 **Test.** `test_overcommitted_jobs_stay_within_limit_beside_long_job_with_large_state` and
-`test_concurrent_jobs_with_long_categories_stay_within_limit` in `tests/integration/test_memory_overcommit.py`. Whether the first exceeds
+`test_concurrent_jobs_with_long_categories_stay_within_limit` in `tests/integration/test_state_growth.py`. Whether the first exceeds
 the limit without the fix depends on timing, so `OvercommittedJobTest` checks both orders of growth.
 
 **Cost.** A job that is denied or loses memory restarts from its first step. That includes a long job with long categories, and one

@@ -11,7 +11,7 @@ outgrown its estimate was admitted for [twice its need](overcommitted-states.md)
 share of small jobs. Its admission clears the marks, so the blocked jobs try again before the next one passes. A job that has outgrown its estimate
 is admitted for its need, and for at least a quarter more than before.
 
-**Test.** `test_small_jobs_pass_job_that_waits_for_long_job` in `tests/integration/test_memory_overcommit.py`,
+**Test.** `test_small_jobs_pass_job_that_waits_for_long_job` in `tests/integration/test_state_growth.py`,
 `OneSmallJobPassesForEachAttemptOfJobThatLongJobBlocks` and `PlanBuilderTest`.
 
 **Cost.** After the long job's end, a queued job may wait for one small job. A job with long categories may restart more often while memory is scarce.

@@ -8,7 +8,7 @@
 
 **Fix.** The heap block's overhead depends on the mean length. Categories of 16 bytes or more are charged as before.
 
-**Test.** `test_short_categories_that_fit_are_not_refused` in `tests/integration/test_memory_overcommit.py`.
+**Test.** `test_short_categories_that_fit_are_not_refused` in `tests/integration/test_state_growth.py`.
 
 **Cost.** The state may still take only three quarters of the cache, so some jobs that 0.4.1 ran by using the threads' idle
 scratch memory are refused, with a sufficient limit.

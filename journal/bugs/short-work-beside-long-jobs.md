@@ -13,7 +13,7 @@ The small pool takes only small charges, and the new charges for categories, fil
 what is actually reserved, and beside all charges except the long jobs' bounds for categories and tree nodes. The two manifest routes
 that write no edges as JSON reserve less, because categories are now hashed without a JSON array.
 
-**Test.** `tests/integration/test_memory_overcommit.py`, and `MemoryBudgetTest.OvercommitsOnlyUnusedMemoryOfLongJobsForShortWork`.
+**Test.** `tests/integration/test_state_growth.py`, and `MemoryBudgetTest.OvercommitsOnlyUnusedMemoryOfLongJobsForShortWork`.
 
 **Cost.** The long job's growth did not wait, so the worker could exceed its limit. [A later fix](overcommitted-states.md) ended that.
 
@@ -31,7 +31,7 @@ admission. Members now also reserve the categories of a decision before they cop
 **Rejected by reasoning.** A bound from the file sizes is loose for CSV and for compressed pages. Counting categories before
 admission fails for `local://` files. Waiting for memory inside a running job can deadlock.
 
-**Test.** In `test_memory_overcommit.py`: `test_small_categorical_job_passes_wide_long_job`, the last case of `test_small_categorical_job_passes_long_job`,
+**Test.** In `test_state_growth.py`: `test_small_categorical_job_passes_wide_long_job`, the last case of `test_small_categorical_job_passes_long_job`,
 `test_job_that_exceeds_provisional_admission_is_admitted_again` and `test_jobs_whose_categories_do_not_fit_beside_long_job_wait_within_limit`
 (a peak of 352 to 388 MiB at a limit of 512). Also `AdmissionTicketTest.LimitsTheStateOfAProvisionalAdmissionAndGivesNoneToARunningJob`.
 
