@@ -112,14 +112,14 @@ void TaskPool::replace_urgent_threads(std::shared_ptr<void> scratch_memory, size
   urgent_thread_memory_ = std::move(scratch_memory);
   notify_all_threads();
   join_ended_threads();
-  for (size_t index = 0; urgent_thread_memory_ && index < thread_count; ++index) {
+  for (urgent_thread_count_ = 0; urgent_thread_memory_ && urgent_thread_count_ < thread_count; ++urgent_thread_count_) {
     try {
       threads_.push_back(std::async(std::launch::async, [this, memory = urgent_thread_memory_]() mutable noexcept {
         run_tasks(std::exchange(memory, nullptr));
       }));
     } catch (const std::system_error&) {
       // The process is at its thread limit. Without a thread of their own, urgent jobs use the regular ones.
-      if (index == 0) urgent_thread_memory_.reset();
+      if (urgent_thread_count_ == 0) urgent_thread_memory_.reset();
       return;
     }
   }
@@ -200,7 +200,8 @@ bool TaskPool::can_serve(ThreadKind kind, const QueueState& queue) const {
   if (queue.running_count >= thread_count_) return false;
   if (kind == ThreadKind::kReplacement) return !queue.is_input_blocked || queue.is_cancelled;
   if (!may_use_urgent_thread(queue)) return kind == ThreadKind::kRegular && !is_deferred(queue);
-  return urgent_.running_count < thread_count_;
+  return urgent_.running_count < thread_count_ &&
+         (kind == ThreadKind::kUrgent || urgent_.running_count >= urgent_thread_count_);
 }
 
 bool TaskPool::has_exhausted_lead(const QueueState& queue) const {
@@ -311,6 +312,8 @@ void TaskPool::run_next_task(const std::shared_ptr<QueueState>& payer, ThreadSta
   ++queue->running_count;
   thread.set_running(true);
   if (!thread.is_replacement) change_running_count(group, 1);
+  // A regular thread may have left the further urgent tasks to this one.
+  if (current_kind == ThreadKind::kUrgent && urgent_thread_count_ < thread_count_) regular_.task_available.notify_one();
   current_group = &group;
   const std::shared_ptr<Share> share = payer->share;
   const JobPriority priority = queue->job_class.priority;

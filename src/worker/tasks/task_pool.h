@@ -150,6 +150,7 @@ class TaskPool final : private Preemptor {
   Stopwatch credit_stopwatch_;
   std::condition_variable core_available_;
   std::shared_ptr<void> urgent_thread_memory_;  // Null unless urgent jobs have threads of their own.
+  size_t urgent_thread_count_ = 0;              // If they are all busy, regular threads serve urgent jobs too.
   ThreadStates thread_states_;
   // Blocked tasks distort the groups' times, so no task waits for the other group meanwhile.
   bool has_blocked_input_ = false;
