@@ -107,7 +107,14 @@ def run_trial(program: Path, arguments: argparse.Namespace, digests: dict[str, s
         paths = content["input"]["paths"]
         content["input"]["paths"] = [path if "://" in path else str(arguments.job.parent / path) for path in paths]
         job.write_text(json.dumps(content))
-        options = ("--threads", arguments.threads, "--memory-limit", arguments.memory_limit)
+        options = (
+            "--threads",
+            arguments.threads,
+            "--memory-limit",
+            arguments.memory_limit,
+            "--disk-limit",
+            arguments.disk_limit,
+        )
         runner = JobRunner(program, Path(directory), (*options, "--cache-directory", f"{directory}/cache"))
         with runner.start_cluster(arguments.workers) as cluster:
             trial = Trial(program, cluster, job, digests)
@@ -126,6 +133,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--threads", default="2")
     parser.add_argument("--memory-limit", default="1GiB")
+    parser.add_argument("--disk-limit", default="2GiB", help="for each worker")
     parser.add_argument("--freeze", action="store_true", help="cite a stored manifest")
     parser.add_argument("--backlog", type=int, default=20)
     parser.add_argument("--skip-backlog", action="store_true", help="do not wait for the backlog's results")
