@@ -24,13 +24,14 @@ What failed:
 
 - A suspended job resumed from its first step if it was younger than 1.5 s, and otherwise lost up to that much. The proposer now stores the checkpoint before the plan.
 - A restarted job lost its position on three workers. A second announcement of its suspended plan created a host, whose end dropped the rank.
+- Regular threads served urgent jobs even while an urgent thread was idle, which left the other jobs without a thread.
 - To find cancelled jobs, the scanner first reported those that had left its listing. That missed jobs which it had never listed.
 
 ## Threads
 
 Jobs of high priority reuse the threads, the suspension and the connections of [small jobs](small-jobs.md), with 15/16 of the time instead of half.
 That was not enough. Other jobs' tasks started whenever the urgent job waited for its peers, and only their counting loops can be suspended. Its
-counting took 1.6 times as long as alone. Lower priorities now start no task within 50 ms of one of its tasks, except for their sixteenth.
+counting took 1.6 times as long as alone, presumably for that reason. Lower priorities now start no task within 50 ms of one of its tasks, except for their sixteenth.
 
 ## Links
 
@@ -52,7 +53,21 @@ Workers that are no members of the urgent job do not pause, and neither do reque
 
 ## Results
 
-RESULTS
+`bench/scheduling.py` on 3M x 600 in Parquet, at a load average of 50 to 130. The first three rows have two workers of 2 threads and 1 GiB on four cores
+of their own.
+
+| Seconds | Alone | High priority, behind 20 | Ratio |
+|---|---|---|---|
+| A stored manifest, before the 50 ms rule | 5.5, 3.8 | 7.7, 6.9 | 1.41, 1.81 |
+| A stored manifest | 3.6, 3.7, 4.1 | 6.3, 5.5, 6.5 | 1.76, 1.46, 1.59 |
+| The searches freeze | 10.8, 9.9 | 11.4, 11.7 | 1.06, 1.19 |
+
+So the target of 1.5 is missed with a stored manifest, and the 50 ms rule's gain is within the noise. The remaining cause was not profiled. Two
+candidates are the other admitted jobs' use of the cache, and their scoring and encoding, which cannot be suspended.
+
+Eight searches that freeze, on four workers of 400 MiB, took 92.7 s in turn and 87.7 s at once, with a mean latency of 50 s. Release 0.5.0 took 57.5 s and 302 s.
+One run each, on shared cores under different loads. The last figure is inflated: the caches were in memory, and 0.5.0's spill files nearly exhausted it.
+The benchmark now passes `--disk-limit`.
 
 ## Left
 
