@@ -113,7 +113,8 @@ class ConnectionPool::OutboundConnection final : public Connection {
       for (size_t size = is_backlogged ? kBackloggedPieceSize : kBulkPieceSize; size != 0 && buffer != buffers.end();) {
         const size_t part_size = piece.emplace_back(asio::buffer(*buffer, size)).size();
         size -= part_size;
-        if ((*buffer += part_size).size() == 0) ++buffer;
+        *buffer += part_size;
+        if (buffer->size() == 0) ++buffer;
       }
       co_await stream_.write_buffers(piece);
     }

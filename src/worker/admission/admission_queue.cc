@@ -87,10 +87,11 @@ std::vector<std::string> AdmissionQueue::list_waiting_jobs() const {
 
 void AdmissionQueue::update_promotion(Claim& claim, Seconds elapsed) {
   wire::JobSummary& job = *claim.job;
+  if (claim.is_starving) claim.starved_seconds += elapsed;
   if (claim.progress && now_ - claim.progress->start_time > timeouts_.get_promotion_duration()) {
     claim.starved_seconds = 0;
     if (job.rank().priority() != job.priority()) change_rank(job, job.priority(), /*round=*/1);
-  } else if (claim.is_starving && (claim.starved_seconds += elapsed) > timeouts_.get_starvation_timeout()) {
+  } else if (claim.is_starving && claim.starved_seconds > timeouts_.get_starvation_timeout()) {
     claim.starved_seconds = 0;
     change_rank(job, static_cast<uint32_t>(JobPriority::kHigh), /*round=*/0);
     assign_round(claim);

@@ -84,7 +84,7 @@ class AdmissionQueueTest : public testing::Test {
 
   // The waiting jobs keep polling, without preemption.
   void advance_time(Seconds duration) {
-    for (; duration > 0; duration -= kTickSeconds) {
+    for (int tick = 0; tick * kTickSeconds < duration; ++tick) {
       for (auto& [job_id, job] : worker_.jobs) {
         if (!job.ticket.is_member()) job.ticket.request_admission(summaries_.at(job_id), wire::Poll::QUEUED, 1);
       }
@@ -157,7 +157,7 @@ TEST_F(AdmissionQueueTest, AnswersAPendingPollAsSoonAsTheMemoryIsFree) {
 TEST_F(AdmissionQueueTest, AnswersBusyAfterDelay) {
   ASSERT_TRUE(submit_job("running"));
   ASSERT_FALSE(submit_job("queued") || poll_job("queued"));
-  for (Seconds time = 0; time < kTimeouts.get_busy_reply_delay(); time += kTickSeconds) {
+  for (int tick = 0; tick * kTickSeconds < kTimeouts.get_busy_reply_delay(); ++tick) {
     EXPECT_FALSE(get_ticket("queued").take_decision());
     worker_.queue.advance_time(kTickSeconds);
   }
@@ -266,7 +266,7 @@ TEST_F(AdmissionQueueTest, KeepsTheRankBetweenPollsUntilTheyStop) {
   ASSERT_TRUE(worker_.poll_job("first", summaries_["first"], wire::Poll::QUEUED));
   get_ticket("first").release_admission();  // Another worker was busy.
   EXPECT_FALSE(submit_job("second"));
-  for (Seconds time = 0; time < kTimeouts.failure; time += kTickSeconds) worker_.queue.advance_time(kTickSeconds);
+  for (int tick = 0; tick * kTickSeconds < kTimeouts.failure; ++tick) worker_.queue.advance_time(kTickSeconds);
   EXPECT_TRUE(poll_job("second"));
 }
 
@@ -282,7 +282,7 @@ TEST_F(AdmissionQueueTest, RunningJobPassesTheQueueAndDoesNotEnterIt) {
 
 TEST_F(AdmissionQueueTest, AdmissionExpiresOnlyWithoutPlan) {
   const auto wait_for_expiry = [this] {
-    for (Seconds time = 0; time < kTimeouts.get_admission_timeout(1); time += kTickSeconds)
+    for (int tick = 0; tick * kTickSeconds < kTimeouts.get_admission_timeout(1); ++tick)
       worker_.queue.advance_time(kTickSeconds);
   };
   summaries_["stale"] = summarize_job({}, 1);
@@ -348,7 +348,7 @@ class RandomJobMix {
 
   // Returns whether all jobs have ended within `timeout`.
   bool run_jobs(Seconds timeout) {
-    for (Seconds now = 0; now < timeout && !jobs_.empty(); now += kTickSeconds) {
+    for (int tick = 0; tick * kTickSeconds < timeout && !jobs_.empty(); ++tick) {
       for (auto entry = jobs_.begin(); entry != jobs_.end();) {
         entry = advance_job(entry->first, entry->second) ? std::next(entry) : jobs_.erase(entry);
       }
