@@ -6,7 +6,7 @@ import json
 import os
 import re
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from support.program import PROGRAM, run_command, wait_until
@@ -37,7 +37,8 @@ class Worker:
     address: str
     authorization: dict
     log_path: Path
-    job_texts: set | None = None  # Of the deployment's searches. None for another release.
+    # Of the deployment's searches. None for another release.
+    job_texts: set | None = field(default=None, kw_only=True)
 
     def send_request(self, method, path, body=None, headers=None):
         connection = http.client.HTTPConnection(self.address, timeout=120)
@@ -130,7 +131,7 @@ class Deployment(contextlib.ExitStack):
             address,
             {"Authorization": f"Bearer {token}"},
             log_path,
-            self.job_texts if program == PROGRAM else None,
+            job_texts=self.job_texts if program == PROGRAM else None,
         )
 
     @contextlib.contextmanager
