@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 from churn_cluster import ChurnCluster
+from job_runner import read_job
 from measurement import REPOSITORY
 
 
@@ -69,9 +70,7 @@ def main() -> int:
     parser.add_argument("--skip-first", action="store_true", help="prepares without a first search")
     parser.add_argument("--log", type=Path, help="keeps the workers' log of the last width")
     arguments = parser.parse_args()
-    document = json.loads(arguments.job.read_text())
-    paths = document["input"]["paths"]
-    paths[:] = [path if "://" in path else str(arguments.job.resolve().parent / path) for path in paths]
+    document = read_job(arguments.job)
     options = ["--threads", arguments.threads, "--memory-limit", arguments.memory_limit]
     digests: set[str] = set()
     with tempfile.TemporaryDirectory() as name:

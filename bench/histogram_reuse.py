@@ -12,6 +12,7 @@ import os
 import sys
 import time
 import uuid
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -19,7 +20,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
-from job_runner import create_runner
+from job_runner import create_runner, read_job
 from measurement import REPOSITORY, accepts_reuse_parameter, run_command
 
 Job = dict[str, Any]
@@ -40,6 +41,10 @@ class Client:
 
     def run_client(self, *arguments: object) -> bytes:
         return run_command(self.program, *arguments, "--cluster", self.cluster)
+
+    def cite_manifest(self, job: Job) -> Job:
+        digest = job.get("manifest") or self.run_client("manifest", "freeze", self.write_job(job)).decode().strip()
+        return {key: value for key, value in job.items() if key != "max_bins"} | {"manifest": digest}
 
     def run_search(self, job: Job) -> tuple[bytes, dict[str, Any]]:
         """Return the policy and the run report."""
@@ -76,10 +81,10 @@ class Client:
         )
         return results[0][0]
 
-    def edit_split(self, policy: bytes) -> Job:
-        """Return the job of `policy` in which a node at depth 3, or else above, gets the rule of its child."""
+    def edit_split(self, policy: bytes, select_child: Callable[[list[int]], int] = max) -> Job:
+        """Return the job of `policy` in which a node at depth 3 or above gets the rule of its child."""
         splits = {node["id"]: node["split"] for node in json.loads(policy)["nodes"]}
-        child_id = max(node_id for node_id in range(2, 32) if splits.get(node_id))
+        child_id = select_child([node_id for node_id in range(2, 32) if splits.get(node_id)])
         policy_path, job_path = self.directory / "policy.json", self.directory / f"{uuid.uuid4().hex}.json"
         policy_path.write_bytes(policy)
         self.run_client("init", "--from", policy_path, "--regrow", child_id // 2, "--output", job_path)
@@ -123,9 +128,7 @@ def main() -> int:
     parser.add_argument("--skip-checks", action="store_true", help="omits the searches without reuse")
     parser.add_argument("--skip-preparation", action="store_true", help="as for generated rows, or prepared ones")
     arguments = parser.parse_args()
-    job = json.loads(arguments.job.read_text())
-    paths = job["input"]["paths"]
-    paths[:] = [path if "://" in path else str(arguments.job.resolve().parent / path) for path in paths]
+    job = read_job(arguments.job)
     if arguments.criterion:
         job["tree"]["criterion"] = arguments.criterion
     accepts_reuse_parameter(str(arguments.program))  # Its probe must not be timed.
@@ -137,9 +140,7 @@ def main() -> int:
             cluster = stack.enter_context(runner.start_cluster(arguments.workers))
         directory = Path(stack.enter_context(TemporaryDirectory()))
         client = Client(arguments.program, cluster, directory, checks_policies=not arguments.skip_checks)
-        if "manifest" not in job:
-            job["manifest"] = client.run_client("manifest", "freeze", client.write_job(job)).decode().strip()
-            job.pop("max_bins", None)
+        job = client.cite_manifest(job)
         if not arguments.skip_preparation:
             client.run_client("prepare", client.write_job(job))
         print("| Search | Seconds | Without reuse | Histograms reused | Input MB | Block MB | Phases |")

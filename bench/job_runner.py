@@ -13,10 +13,19 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
+from typing import Any
 
 from measurement import Sample, accepts_reuse_parameter, run_command
 
 CRITERIA = ["euclidean", "default"]
+
+
+def read_job(path: Path) -> dict[str, Any]:
+    """Return the job with absolute input paths."""
+    job: dict[str, Any] = json.loads(path.read_text())
+    paths = job["input"]["paths"]
+    paths[:] = [name if "://" in name else str(path.absolute().parent / name) for name in paths]
+    return job
 
 
 def derive_job(job: Path, name: str, **members: object) -> Path:
@@ -50,6 +59,11 @@ def accepts_job_key(program: Path | str, key: str, value: int) -> bool:
         environment = os.environ | {"EXACTSPLIT_HOME": directory}
         process = subprocess.run([program, "run", job], capture_output=True, env=environment, check=False)
     return not (process.returncode == 2 and key.encode() in process.stderr)
+
+
+def can_prepare(program: Path) -> bool:
+    """Releases up to 0.5.0 have no blocks."""
+    return b"prepare" in run_command(program, "--help")
 
 
 def adapt_job(job: Path, program: Path | str) -> Path:

@@ -22,7 +22,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from job_runner import JobRunner, derive_job
+from job_runner import JobRunner, derive_job, read_job
 from measurement import run_command
 
 CONCURRENT_JOB_COUNT = 8
@@ -103,10 +103,7 @@ SCENARIOS = {"priority": time_priority, "concurrent": time_concurrency, "small":
 def run_trial(program: Path, arguments: argparse.Namespace, digests: dict[str, str]) -> str:
     with tempfile.TemporaryDirectory() as directory:
         job = Path(directory, "job.json")
-        content = json.loads(arguments.job.read_text())
-        paths = content["input"]["paths"]
-        content["input"]["paths"] = [path if "://" in path else str(arguments.job.parent / path) for path in paths]
-        job.write_text(json.dumps(content))
+        job.write_text(json.dumps(read_job(arguments.job)))
         options = (
             "--threads",
             arguments.threads,

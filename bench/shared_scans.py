@@ -15,7 +15,6 @@ import json
 import os
 import random
 import statistics
-import subprocess
 import sys
 import tempfile
 import time
@@ -24,7 +23,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from job_runner import count_leaves, create_runner
+from job_runner import can_prepare, count_leaves, create_runner, read_job
 from measurement import REPOSITORY, accepts_reuse_parameter, run_command
 
 Job = dict[str, Any]
@@ -100,10 +99,6 @@ class ClusterRunner(NamedTuple):
         path.write_text(json.dumps(job))
         return path
 
-    def has_blocks(self) -> bool:
-        """Release 0.5.0 has none."""
-        return b"prepare" in subprocess.run([self.program, "--help"], capture_output=True, check=True).stdout
-
     def run_batch(self, jobs: list[Job], name: str, interval_seconds: float = 0) -> Batch:
         def run_job(index: int) -> tuple[float, bytes, dict[str, Any]]:
             time.sleep(index * interval_seconds)
@@ -121,7 +116,7 @@ class ClusterRunner(NamedTuple):
 
 def measure_batch(runner: ClusterRunner, arguments: argparse.Namespace, job: Job, seed: int) -> Batch:
     """Print one table row, and return the jobs that ran at once."""
-    has_blocks = runner.has_blocks()
+    has_blocks = can_prepare(runner.program)
     # The variants are new, so they can reuse only each other's histograms.
     parameters = {"reuse_histograms": True} if accepts_reuse_parameter(str(runner.program)) else {}
     os.environ["EXACTSPLIT_PARAMETERS"] = json.dumps(parameters)
@@ -188,9 +183,7 @@ def main() -> int:
     parser.add_argument("--output-directory", type=Path, help="keeps the variants and their run reports")
     arguments = parser.parse_args()
 
-    job = json.loads(arguments.job.read_text())
-    paths = job["input"]["paths"]
-    paths[:] = [path if "://" in path else str(arguments.job.absolute().parent / path) for path in paths]
+    job = read_job(arguments.job)
     print("| Program | One alone, s | All, s | Each, s | Latency: min / median / max ", end="")
     print("| Input GB: alone / all | Passes | Leaves | Digest |\n" + "|---" * 9 + "|")
     seconds = defaultdict(list)
