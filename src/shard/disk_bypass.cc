@@ -7,8 +7,8 @@ namespace {
 
 // Shares of the time that binning the input would take. A wait below the first may be latency, which a bypass does not
 // shorten. A bypass uses only the second of the credit, because it also shortens the other columns' waits.
-constexpr double kToleratedWaitShare = 0.08;
-constexpr double kChargedShare = 0.15;
+constexpr double kToleratedWaitShare = 0.25;
+constexpr double kChargedShare = 0.5;
 
 }  // namespace
 

@@ -37,7 +37,7 @@ class DiskBypass {
   }
 
   // A job ignores waits of this total, so a short one never bypasses the disk.
-  static constexpr Seconds kIgnoredWait{0.05};
+  static constexpr Seconds kIgnoredWait{0.2};
 
   std::mutex mutex_;
   // They begin with the typical cost of Snappy pages.

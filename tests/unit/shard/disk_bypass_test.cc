@@ -38,13 +38,13 @@ TEST(DiskBypassTest, BypassesSlowDiskAndKeepsItsDecisions) {
   const int bypass_count = run_pass(bypass, {.block_time = 3 * kInputTime});
   EXPECT_GT(bypass_count, kColumnCount / 2);
   EXPECT_LT(bypass_count, kColumnCount);
-  for (int pass = 0; pass < 5; ++pass) EXPECT_NEAR(run_pass(bypass, {}), bypass_count, 25);
+  for (int pass = 0; pass < 5; ++pass) EXPECT_NEAR(run_pass(bypass, {}), bypass_count, 10);
 }
 
 TEST(DiskBypassTest, UsesDiskWhoseWaitsAreShortOrInputIsSlow) {
   DiskBypass bypass;
-  for (int pass = 0; pass < 20; ++pass) EXPECT_EQ(run_pass(bypass, {.block_time = kInputTime / 20}), 0);
-  bypass.record_input_read(kShard.size(), 200 * kInputTime);
+  for (int pass = 0; pass < 20; ++pass) EXPECT_EQ(run_pass(bypass, {.block_time = kInputTime / 10}), 0);
+  bypass.record_input_read(kShard.size(), 100 * kInputTime);
   EXPECT_EQ(run_pass(bypass, {.block_time = 3 * kInputTime}), 0);
 }
 
