@@ -49,3 +49,17 @@ about 0.6 in a job under load. Other processors use the third.
 So the order gains 12% in a prepared 32-leaf pass, less than in the microbenchmark. It gains nothing level by level or for today's sums, and costs this first
 search 2% to 19%. It stays because the full-size search is one prepared 32-leaf pass, on processors with a smaller L2, which was not
 measured here. Raising `kMinSortedStripeRows` above the stripe size, with a new `kBlockFormat`, turns it off.
+
+## A plan for all columns
+
+The gathers above are replaced. A `SortPlan` has each row's lane in its sorted group of 64, and the destination of each treatment's part of the group. A column
+then needs a few shuffles for a group, and one unaligned store for each part. A repair gets a plan of its selected rows, so it selects values in file order.
+
+| Ns a value, 8 treatments, AVX2 on a busy Zen 5, median of 500 | Microbenchmark | In a job |
+|---|---|---|
+| Scalar gather | 0.31 | 0.45 |
+| Shuffles, and a cursor for each treatment | 0.23 | about 0.3 |
+| Shuffles, and stored destinations (chosen) | 0.19 | 0.20 |
+| The same with prefetched destinations | 0.21 | |
+
+I had estimated 0.14 for the cursors. Building plans row by row cost a holder in a grid of width 8 a further 0.34 ns a cell. Depositing each treatment's bits of the selection halved that.

@@ -65,3 +65,52 @@ binning in one pass would save 6% of a job that freezes on one worker. Rebuildin
 and the idle cores, for up to a fifth of the spilling job.
 
 **Wrong guess.** We expected the reader to dominate. Reading and binning are a fifth of the spilling job's CPU time.
+
+## Second attempt
+
+The aim is missed again, except for a part on Snappy. Whole commands on 16 idle Zen 3 vCPUs, with the input in tmpfs, `euclidean` and equal digests. The first
+two rows have 8 workers x 2 threads at 1 GiB. Medians and ranges of 3 alternating rounds, in seconds. The commits also contain other work.
+
+| Job | 0.5.0 | 672f1540 | 0.5.0, second series | 234025c2 |
+|---|---|---|---|---|
+| 12M x 600, Snappy | 10.3 (9.9 to 10.7) | **8.1** (7.7 to 8.6) | 9.4 (9.0 to 15.1) | **7.2** (7.1 to 7.5) |
+| 12M x 600, zstd | 13.0 (12.9 to 13.3) | 13.3 (12.7 to 13.6) | 12.3 (12.0 to 12.5) | 13.3 (12.2 to 13.9) |
+| Snappy with `--disk-limit 0` | 5.7 (5.6 to 6.6) | 6.5 (6.1 to 6.7) | | |
+| 2M x 1,000 in one process, freezing | 1.32 (1.25 to 1.54) | 1.54 (1.45 to 1.58), first round | 1.33 (1.19 to 1.42) | 1.54 (1.42 to 1.63) |
+| The same, bins cached | 0.39 (0.36 to 0.44) | 0.42 (0.41 to 0.43) | 0.38 (0.34 to 0.42) | 0.49 (0.46 to 0.52) |
+
+Between the two commits, each of the last three levels in one process rose from 0.03 to 0.05 s. Kept histograms arrived then, and were not timed apart.
+The first commit's later freezing rounds took 1.7 to 2.0 s: they found a stopped cluster's blocks on disk, and a temporary worker loads those again in every pass.
+
+| Change | Its own gain, on a busy Zen 5 |
+|---|---|
+| [A sort plan](counting-order.md#a-plan-for-all-columns) | 0.45 to 0.20 ns a cell with AVX2, and 0.33 to 0.16 with AVX-512 |
+| The cache's index uses open addressing | Lookups: 0.09 to 0.04 ns a cell |
+| A column is described once, and a block in memory is looked up once for its prefetch | Not timed apart |
+| A pass with large tables packs the input's bins, and counts them [by treatment](prepared-pass.md) | Not timed. Packing and unpacking cost about 0.15 ns a cell |
+| The disk bypass | Snappy's levels fell from 1.3 to 0.8 s above. Before it, they had been slower than in 0.5.0 |
+
+### The disk bypass
+
+The Snappy job is bound by its disk, and is 1.8 times as fast without one. But zstd, few cores or uncached files need the disk, so no fixed rule is right.
+`DiskBypass` sums the time that threads wait for blocks, beyond a share of what binning the input took. That credit pays for columns of shards that
+the job then always bins from its input. It applies only to files in the page cache that this worker has read in this job, and from 256 MiB of bins.
+
+| Tolerated and charged shares | Snappy: against 0.5.0, GB read | zstd: against 0.5.0, GB read, CPU s |
+|---|---|---|
+| 0.25 and 0.5 (672f1540, kept) | 1.28x, 64 | 0.98x, 43, 131 |
+| 0.08 and 0.15 (234025c2) | 1.30x, 78 | 0.93x, 61, 166 |
+
+I expected 1.25x for zstd from sharing the work between the disk and the cores. Neither setting shortened its levels, and I did not find out why.
+Snappy stays behind `--disk-limit 0`, because the first pass still spills before any wait is known, and deleting the spill files takes 0.5 s at exit.
+Comparing a measured decoding cost with a remembered disk rate before the first write should close that gap.
+
+### What failed
+
+**Binning while the candidates are selected** (f617bf01). A single-round freeze stored each value's 16-bit cell in the counting pass. One table then gave
+the bins of the cells without targets, and the candidates were patched. With AVX2, the profile of freezing and binning fell from 2.6 to 2.1 ns a cell once, and by
+0.1 another time. Whole jobs gained nothing on 8 or 16 threads. By estimate the array of cells raises memory traffic from 27 to 36 bytes a cell. It was reverted.
+
+**What remains,** in ns a cell of a root pass from Snappy with AVX2: binning 0.50, counting 0.41, the copy from the page cache 0.30, Snappy and copies 0.39,
+sorting 0.20, the fingerprint 0.15, packing 0.08 and nulls 0.08. Freezing adds two passes of 0.74. A level-by-level job gains nothing from the sort, and it is
+the largest cost that 0.5.0 does not have. With zstd and AVX-512, libzstd takes 4.4 of about 10.
