@@ -10,6 +10,7 @@
 #include "model/job.h"
 #include "step/job_context.h"
 #include "worker/admission/memory_budget.h"
+#include "worker/job_store/job_index.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/relay/object_relay.h"
@@ -21,6 +22,8 @@ namespace {
 
 constexpr size_t kMaxScansWithoutPlan = 8;
 constexpr size_t kMaxEarlyScanRank = 16;
+// Workers that were started together have their leases by then, so one plan includes them all.
+constexpr std::chrono::milliseconds kStartupScanDelay{100};
 // Every proposer of a queued job polls all of its workers, and hundreds of them cancel each other's admissions.
 constexpr size_t kMaxQueuedJobAdopterCount = 4;
 constexpr uint64_t kMaxSmallRecordBytes = uint64_t{32} << 10;
@@ -41,8 +44,12 @@ void JobScanner::run_scans(const std::stop_token& stop_token) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stopped;
+  const auto wait_for_stop = [&](std::chrono::milliseconds timeout) {
+    return stopped.wait_for(lock, stop_token, timeout, [&] { return stop_token.stop_requested(); });
+  };
+  if (!wait_for_stop(kStartupScanDelay)) run_startup_scan();
   size_t idle_seconds = 0;
-  while (!stopped.wait_for(lock, stop_token, std::chrono::seconds(1), [&] { return stop_token.stop_requested(); })) {
+  while (!wait_for_stop(std::chrono::seconds(1))) {
     adoption_charges_.clear();
     unreachable_members_.clear();
     try {
@@ -60,6 +67,18 @@ void JobScanner::run_scans(const std::stop_token& stop_token) {
     } catch (const std::exception& exception) {
       log_debug("", "scan for unfinished jobs skipped: {}", exception.what());
     }
+  }
+}
+
+void JobScanner::run_startup_scan() {
+  try {
+    if (list_index_entries(services_.store, services_.job_store.get_pool_id()).empty()) return;
+    WorkerDirectory& directory = services_.worker_directory;
+    if (!directory.estimate_pool_size()) directory.list_workers({});
+    rank_ = directory.get_rank().value_or(kMaxEarlyScanRank);
+    if (rank_ < kMaxEarlyScanRank) scan_jobs();
+  } catch (const std::exception& exception) {
+    log_debug("", "startup scan for unfinished jobs skipped: {}", exception.what());
   }
 }
 

@@ -34,6 +34,8 @@ class JobScanner {
   };
 
   void run_scans(const std::stop_token& stop_token);
+  // Resumes the jobs of a pool whose workers were all replaced. Costs one listing if the pool has no unfinished job.
+  void run_startup_scan();
   void scan_jobs();
   [[nodiscard]] ScannedJob load_job(const std::string& job_id) const;
   void scan_job(const std::string& job_id, ScannedJob job, size_t scan_count);

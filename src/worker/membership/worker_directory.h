@@ -88,6 +88,9 @@ class WorkerDirectory {
   // If the worker is alive after all (a firewall can refuse connections), it reappears with its next renewal.
   void remove_lease(const WorkerIdentity& identity);
 
+  // Updates the pool's size and the rank from a sample of the leases. Returns false if the pool is too small for that.
+  bool estimate_pool_size();
+
  private:
   using Clock = std::chrono::steady_clock;
 
@@ -111,8 +114,6 @@ class WorkerDirectory {
   // Lists the leases whose names start with `name_prefix`, and queues some obsolete ones for removal.
   std::vector<Lease> list_fresh_leases(const std::string& name_prefix);
   void refresh_listing();
-  // Updates worker_count_ and rank_ from a sample of the leases. Returns false if the pool is too small for that.
-  bool estimate_pool_size();
   // Moves the leases of terminated workers to obsolete_names_. Requires mutex_.
   void schedule_removals();
 
