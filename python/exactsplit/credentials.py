@@ -27,8 +27,10 @@ def load_credentials(path: PathArgument | None) -> Credentials:
     """Raises RefusedError if the file is missing, malformed, or accessible to other users."""
     path = Path(path or os.environ.get("EXACTSPLIT_CREDENTIALS") or _get_home_directory() / "credentials")
     try:
-        if (mode := path.stat().st_mode & 0o777) & 0o077:
-            raise ValueError(f"mode={mode:04o}, expected 0600; run chmod 600 on it")
+        status = path.stat()
+        # Root may grant a group read access, which is how Kubernetes mounts a Secret for a pod's fsGroup.
+        if (mode := status.st_mode & 0o777) & (0o037 if status.st_uid == 0 else 0o077):
+            raise ValueError(f"mode={mode:04o}, expected 0600, or 0640 with the owner root; run chmod 600 on it")
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False  # Only the cluster's CA is trusted, and all hosts share its one certificate.

@@ -1,5 +1,7 @@
 #include "net/tls/credentials.h"
 
+#include <sys/stat.h>
+
 #include <array>
 #include <nlohmann/json.hpp>
 
@@ -148,9 +150,12 @@ Credentials load_credentials(const fs::path& path) {
   try {
     const std::optional<Bytes> bytes = read_file(path);
     if (!bytes) throw_refused("the file does not exist; create it with `exactsplit cluster credentials`");
-    const fs::perms permissions = fs::status(path).permissions();
-    if ((permissions & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
-      throw_refused("mode={:04o}, expected 0600; run chmod 600 on it", static_cast<unsigned>(permissions));
+    struct stat status{};
+    if (::stat(path.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category());
+    // Root may grant a group read access, which is how Kubernetes mounts a Secret for a pod's fsGroup.
+    if ((status.st_mode & (status.st_uid == 0 ? 0037 : 0077)) != 0) {
+      throw_refused("mode={:04o}, expected 0600, or 0640 with the owner root; run chmod 600 on it",
+                    status.st_mode & 0777);
     }
     return decode_credentials(*bytes);
   } catch (const std::exception& error) {

@@ -1,5 +1,7 @@
 #include "net/tls/credentials.h"
 
+#include <unistd.h>
+
 #include <future>
 
 #include "unit/error_matcher.h"
@@ -25,6 +27,7 @@ TEST(CredentialsTest, RefusesMissingOrGroupReadableFile) {
   const fs::path path = directory.get_path() / "credentials";
   EXPECT_THAT([&] { load_credentials(path); }, throws_error(ErrorKind::kRefused, "does not exist"));
   load_or_create_credentials(path);
+  ASSERT_TRUE(::geteuid() != 0 || ::chown(path.c_str(), 65534, 65534) == 0);  // Root's file may be group-readable.
   fs::permissions(path, fs::perms::group_read, fs::perm_options::add);
   EXPECT_THAT([&] { load_credentials(path); }, throws_error(ErrorKind::kRefused, "mode=0640"));
 }
