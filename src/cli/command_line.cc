@@ -9,6 +9,7 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <csignal>
 #include <filesystem>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -103,6 +104,13 @@ void reserve_standard_descriptors() {
   }
 }
 
+// The kernel discards the signals of a container's first process, unless it has a handler or blocks them.
+void install_init_signal_handlers() {
+  if (::getpid() != 1) return;
+  for (const int signal_number : {SIGTERM, SIGINT})
+    std::ignore = std::signal(signal_number, [](int number) { ::_exit(128 + number); });
+}
+
 }  // namespace
 
 CommandLine CommandLine::add_command(const std::string& name, const std::string& description,
@@ -192,6 +200,7 @@ bool declares_command(void (*add_commands)(CommandLine), const std::string& name
 int run_command_line(int argument_count, const char* const* arguments, void (*add_commands)(CommandLine)) {
   CLI::App app("Exact, reproducible uplift trees and score cutoffs on a cluster.", "exactsplit");
   try {
+    install_init_signal_handlers();
     reserve_standard_descriptors();
     app.get_formatter()->enable_footer_formatting(false);
     app.set_version_flag("--version", fmt::format("exactsplit {}", get_release()));
