@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "blocks/segment_file.h"
+#include "cache/disk_space.h"
 #include "input/io/read_statistics.h"
 
 namespace exactsplit {

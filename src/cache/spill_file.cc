@@ -3,31 +3,21 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <system_error>
 #include <utility>
 
+#include "cache/disk_space.h"
+
 namespace exactsplit {
 namespace {
 
 // Below the 16 TiB limit of ext4.
 constexpr uint64_t kMaxFileBytes = uint64_t{1} << 43;
-constexpr uint64_t kMaxHeadroomBytes = uint64_t{1} << 30;
 
 }  // namespace
-
-uint64_t measure_available_bytes(std::filesystem::path directory) {
-  struct statvfs status{};
-  while (statvfs(directory.empty() ? "." : directory.c_str(), &status) != 0) {
-    if (errno != ENOENT || !directory.has_relative_path()) return 0;
-    directory = directory.parent_path();
-  }
-  const uint64_t headroom_bytes = std::min<uint64_t>(status.f_blocks * status.f_frsize / 10, kMaxHeadroomBytes);
-  return std::max<uint64_t>(status.f_bavail * status.f_frsize, headroom_bytes) - headroom_bytes;
-}
 
 SpillFile::SpillFile(std::filesystem::path directory) : directory_(std::move(directory)) {
   // A write past RLIMIT_FSIZE would terminate the process with SIGXFSZ.

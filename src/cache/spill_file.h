@@ -12,10 +12,6 @@
 
 namespace exactsplit {
 
-// Returns how many bytes files in `directory`, which need not exist yet, may take while leaving headroom for the file
-// system's other users, such as the store. Thread-safe.
-uint64_t measure_available_bytes(std::filesystem::path directory);
-
 // A sparse, unlinked file with mode 0600, so the kernel frees it however the process ends. It uses direct I/O where the
 // file system supports that, so addresses, offsets and sizes must be page-aligned. Thread-safe.
 class SpillFile {

@@ -18,7 +18,8 @@ void WorkerResources::add_options(CommandLine command) {
   command.add_count_option("--threads", thread_count, "Compute threads of a worker. Default: its share of the cores");
   command.add_size_option("--memory-limit", memory_limit,
                           "Memory of a worker, such as 8GiB. Default: its share of 75% of the memory");
-  command.add_size_option("--disk-limit", disk_limit, "Disk cache of a worker. Default: half of the available space");
+  command.add_size_option("--disk-limit", disk_limit,
+                          "Disk cache of a worker. Default: half of the available space, for all workers together");
   command.add_option("--cache-directory", cache_directory,
                      "Directory of the disk cache. Default: $TMPDIR, else /var/tmp");
   command.add_option("--data-directory", data_directory, "Root of local:// paths");

@@ -1,12 +1,16 @@
 #include "worker/process/machine_resources.h"
 
+#include <linux/magic.h>
 #include <sched.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 #include <string>
 #include <thread>
+
+#include "common/mount.h"
 
 namespace exactsplit {
 namespace {
@@ -40,6 +44,16 @@ uint32_t count_usable_cpus() {
   return std::max(1U, std::thread::hardware_concurrency());
 }
 
+uint64_t get_machine_memory_bytes() { return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE); }
+
+uint64_t read_available_memory_bytes() {
+  std::ifstream file("/proc/meminfo");
+  for (std::string word; file >> word;) {
+    if (uint64_t size_kib = 0; word == "MemAvailable:" && file >> size_kib) return size_kib << 10;
+  }
+  return get_machine_memory_bytes();
+}
+
 }  // namespace
 
 CgroupLimits read_cgroup_limits(const fs::path& root_directory) {
@@ -62,8 +76,20 @@ CgroupLimits read_cgroup_limits(const fs::path& root_directory) {
 uint32_t get_default_thread_count() { return std::min<uint64_t>(count_usable_cpus(), read_cgroup_limits().cpu_count); }
 
 uint64_t get_default_memory_limit() {
-  const uint64_t machine_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  return std::min(machine_bytes, read_cgroup_limits().memory_bytes) / 4 * 3;
+  return std::min(get_machine_memory_bytes(), read_cgroup_limits().memory_bytes) / 4 * 3;
+}
+
+DiskShare measure_default_disk_share(const fs::path& directory, uint64_t block_bytes) {
+  struct statfs status{};
+  if (::statfs(find_existing_ancestor(fs::absolute(directory)).c_str(), &status) != 0) return {};
+  const uint64_t available_bytes = status.f_bavail * status.f_frsize + block_bytes;
+  uint64_t usable_bytes = available_bytes;
+  if (status.f_type == TMPFS_MAGIC) {
+    const uint64_t memory_bytes =
+        std::min(read_available_memory_bytes() + block_bytes, read_cgroup_limits().memory_bytes);
+    usable_bytes = std::min(usable_bytes, memory_bytes / 4);
+  }
+  return {.limit_bytes = usable_bytes / 2, .reserve_bytes = available_bytes - usable_bytes / 2};
 }
 
 }  // namespace exactsplit

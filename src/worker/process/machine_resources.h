@@ -20,4 +20,14 @@ uint32_t get_default_thread_count();
 // Returns 75% of the machine's memory or of this process's cgroup limit, whichever is lower.
 uint64_t get_default_memory_limit();
 
+struct DiskShare {
+  uint64_t limit_bytes = 0;
+  uint64_t reserve_bytes = 0;  // What the workers leave available, so that they stay within limit_bytes together.
+};
+
+// Returns half of the space that is available in `directory`, which need not exist yet. On tmpfs, that space is at most
+// a quarter of the available memory or of the cgroup's limit, which the default memory limit leaves. The `block_bytes`
+// of earlier processes count as available, so that a restart does not lower the limit.
+DiskShare measure_default_disk_share(const std::filesystem::path& directory, uint64_t block_bytes);
+
 }  // namespace exactsplit

@@ -29,7 +29,7 @@ struct WorkerOptions {
   std::string pool_name = kDefaultPoolName;
   uint32_t thread_count = 0;              // 0: get_default_thread_count().
   uint64_t memory_limit = 0;              // 0: get_default_memory_limit().
-  std::optional<uint64_t> disk_limit;     // Default: half of the space available in cache_directory.
+  std::optional<uint64_t> disk_limit;     // Default: see measure_default_disk_share.
   std::filesystem::path cache_directory;  // Empty: $TMPDIR, or else /var/tmp.
   std::filesystem::path data_directory;   // Root of local:// paths, or empty.
   std::chrono::milliseconds failure_timeout{3000};

@@ -2,9 +2,11 @@
 
 #include <cstdlib>
 
+#include "cache/disk_space.h"
 #include "cache/memory_limit.h"
 #include "common/hash.h"
 #include "net/address.h"
+#include "net/socket.h"
 #include "store/s3_client.h"
 #include "store/store.h"
 #include "worker/process/machine_resources.h"
@@ -25,7 +27,8 @@ void check_minimum(const char* option, uint64_t value, uint64_t minimum, const c
 NetworkAddress get_advertised_address(const WorkerOptions& options, uint16_t api_port) {
   const std::string& text = options.advertise_address.empty() ? options.listen_address : options.advertise_address;
   const bool has_port = text.find(':') != std::string::npos && !text.ends_with(']');
-  NetworkAddress address = parse_address(has_port ? text : text + ":0");
+  NetworkAddress address =
+      parse_ip_address(text) ? NetworkAddress{.host = text} : parse_address(has_port ? text : text + ":0");
   if (is_wildcard_host(address.host)) {
     throw_refused("cannot advertise the address {}: pass --advertise with a host that other workers can reach", text);
   }
@@ -42,16 +45,6 @@ std::filesystem::path get_default_cache_directory() {
   // /tmp is often in memory, where spilling would defeat --memory-limit.
   const char* directory = std::getenv("TMPDIR");
   return directory != nullptr && *directory != '\0' ? directory : "/var/tmp";
-}
-
-// The blocks of earlier processes count as available, so that a restart does not lower the limit.
-uint64_t get_default_disk_limit(const BlockOwner& owner) {
-  std::error_code error;
-  std::filesystem::path directory = std::filesystem::absolute(owner.cache_directory);
-  while (!std::filesystem::exists(directory, error) && directory.has_relative_path())
-    directory = directory.parent_path();
-  const std::filesystem::space_info space = std::filesystem::space(directory, error);
-  return error ? 0 : (space.available + measure_cluster_blocks(owner)) / 2;
 }
 
 std::string normalize_store_uri(const std::string& uri) {
@@ -95,7 +88,12 @@ EngineOptions resolve_options(const WorkerOptions& options, const std::string& c
     resolved.storage.data_directory = std::filesystem::absolute(options.data_directory);
   resolved.block_owner = {resolved.cache_directory, cluster_id, normalize_store_uri(options.store_uri),
                           resolved.storage.data_directory, resolved.identity.api_address};
-  resolved.disk_limit = options.disk_limit ? *options.disk_limit : get_default_disk_limit(resolved.block_owner);
+  const DiskShare disk_share =
+      options.disk_limit
+          ? DiskShare{.limit_bytes = *options.disk_limit}
+          : measure_default_disk_share(resolved.cache_directory, measure_cluster_blocks(resolved.block_owner));
+  resolved.disk_limit = disk_share.limit_bytes;
+  set_disk_reserve(disk_share.reserve_bytes);
   const uint64_t machine_bytes = get_default_memory_limit();
   resolved.is_temporary = options.parent_pid != 0;
   resolved.page_cache_bytes =
