@@ -32,7 +32,7 @@ export ARROW_DEFAULT_MEMORY_POOL := system
 endif
 
 .PHONY: build environment iceberg-environment browser configure generate build-all test test-quick test-unit test-end-to-end \
-	build-fuzzers fuzz lint lint-format lint-python lint-type-names lint-layers lint-cpp demo dist wheel clean
+	build-fuzzers fuzz lint lint-format lint-python lint-type-names lint-layers lint-cpp demo dist wheel image clean
 .NOTPARALLEL:
 
 build: configure
@@ -72,7 +72,7 @@ test-end-to-end: build browser iceberg-environment
 	  pytest --numprocesses $$((($(JOBS) + 1) / 2)) --dist worksteal $(PYTEST_OPTIONS) tests/integration tests/fault
 	scripts/check_sanitizer_reports.sh $(BUILD_DIRECTORY)/sanitizer_reports \
 	  .env-iceberg/bin/python -m pytest --numprocesses $$((($(JOBS) + 1) / 2)) --dist loadgroup $(PYTEST_OPTIONS) \
-	  tests/engines tests/iceberg
+	  tests/engines tests/iceberg tests/kubernetes
 
 build-fuzzers:
 	$(MAKE) build-all PRESET=clang
@@ -111,6 +111,9 @@ dist: build
 
 wheel: build
 	python scripts/build_wheel.py $(BUILD_DIRECTORY) dist
+
+image: build
+	python scripts/build_image.py $(BUILD_DIRECTORY) dist
 
 clean:
 	rm -rf build dist

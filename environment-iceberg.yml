@@ -1,4 +1,5 @@
-# The environment of tests/iceberg and tests/engines. PyIceberg's build needs another Python than environment.yml has.
+# The environment of tests/iceberg, tests/engines and tests/kubernetes. PyIceberg's build needs another Python than
+# environment.yml has.
 name: exactsplit-iceberg
 channels: [conda-forge]
 dependencies:
@@ -12,6 +13,11 @@ dependencies:
   - pyspark=4.1
   - openjdk=21
   - polars=1.44
+  - kubernetes-server=1.34
+  - kubernetes-client=1.34
+  - kubernetes-helm=4.2
+  - etcd=3.4
+  - crane=0.21
   - pytest=9.1
   - pytest-xdist=3.8
   - pytest-timeout=2.4

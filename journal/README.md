@@ -148,6 +148,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 ## Access
 
 - [Users' tokens](users.md)
+- [The image, the chart and the default disk limit](kubernetes.md)
 
 ## Source
 

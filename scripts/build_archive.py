@@ -11,12 +11,16 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 PROGRAMS = ("bin/exactsplit", "libexec/exactsplit")
-BUNDLED_PATTERNS = ("README.md", "CHANGELOG.md", "docs", "examples")
+BUNDLED_PATTERNS = ("README.md", "CHANGELOG.md", "charts", "docs", "examples")
 GLIBC_LIBRARY_PATTERN = re.compile(r"lib(c|m|dl|rt|pthread|resolv|anl|util)\.so\.\d+")
 
 
 def run_command(*arguments: str | Path) -> str:
     return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def read_version(build_directory: Path) -> str:
+    return re.findall(r"\d+\.\d+\.\d+", run_command(build_directory / PROGRAMS[0], "--version"))[0]
 
 
 def find_libraries(program: Path, expected_directory: Path) -> dict[str, Path]:
@@ -73,8 +77,7 @@ def main() -> None:
     parser.add_argument("build_directory", type=Path)
     parser.add_argument("output_directory", type=Path)
     arguments = parser.parse_args()
-    version = re.findall(r"\d+\.\d+\.\d+", run_command(arguments.build_directory / PROGRAMS[0], "--version"))[0]
-    name = f"exactsplit-{version}-linux-{platform.machine()}"
+    name = f"exactsplit-{read_version(arguments.build_directory)}-linux-{platform.machine()}"
     archive = arguments.output_directory / f"{name}.tar.gz"
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory() as staging_directory:
