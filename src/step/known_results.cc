@@ -1,60 +1,43 @@
 #include "step/known_results.h"
 
-#include <algorithm>
-
 namespace exactsplit {
 namespace {
 
-// Begins the partial of a member that knows the result, whose entries follow. No varint is that long.
-constexpr ByteView kKnownPrefix = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff";
-
-Bytes encode_known_partial(const ResultEntries& entries) {
-  ByteWriter writer;
-  for (const auto& [key, entry] : entries) {
-    writer.write_varint(key);
-    writer.write_string(entry);
-  }
-  return Bytes(kKnownPrefix) + writer.take_bytes();
-}
-
-std::optional<ByteView> find_known_partial(std::span<const ByteView> partials) {
-  const auto known = std::ranges::find_if(partials, [](ByteView partial) { return partial.starts_with(kKnownPrefix); });
-  return known == partials.end() ? std::nullopt : std::optional(*known);
-}
-
 class KnownResultStep final : public Step {
  public:
-  KnownResultStep(std::unique_ptr<Step> step, KnownResultLookup find_result)
-      : step_(std::move(step)), find_result_(std::move(find_result)) {}
+  KnownResultStep(std::unique_ptr<Step> step, KnownResultLookup find_result, ResultConsumer keep_result)
+      : step_(std::move(step)), find_result_(std::move(find_result)), keep_result_(std::move(keep_result)) {}
 
-  [[nodiscard]] StepLayout get_layout() const override { return step_->get_layout(); }
-
-  Bytes compute_partial(const TileTask& task, RowRange shard) override {
-    const std::optional<ResultEntries> entries = find_result_(task.tile_index);
-    return entries ? encode_known_partial(*entries) : step_->compute_partial(task, shard);
+  [[nodiscard]] StepLayout get_layout() const override {
+    StepLayout layout = step_->get_layout();
+    for (TileLayout& tile : layout.tiles) tile.part_count = 1;
+    return layout;
   }
 
-  std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) override {
-    return find_result_(task.tile_index) ? Step::create_builder(task) : step_->create_builder(task);
+  TileLookup look_up_tile(const TileTask& task, bool /*is_owner*/) override {
+    TileLookup lookup;
+    if (std::optional<ResultEntries> entries = find_result_(task.tile_index)) {
+      lookup.parts.insert(0);
+      lookup.entries = std::move(*entries);
+    }
+    return lookup;
   }
+
+  Bytes compute_partial(const TileTask& task, RowRange shard) override { return step_->compute_partial(task, shard); }
+
+  std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) override { return step_->create_builder(task); }
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
-    return find_result_(tile_index) ? ColumnReads() : step_->list_reads(tile_index, shard);
+    return step_->list_reads(tile_index, shard);
   }
 
   Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) override {
-    const std::optional<ByteView> known = find_known_partial(partials);
-    return known ? Bytes(*known) : step_->merge_partials(task, partials);
+    return step_->merge_partials(task, partials);
   }
 
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
-    const std::optional<ByteView> known = find_known_partial(partials);
-    if (!known) return step_->finalize_tile(task, partials);
-    TileResult result;
-    for (ByteReader reader(known->substr(kKnownPrefix.size())); !reader.is_at_end();) {
-      const uint64_t key = reader.read_varint();
-      result.entries[key] = reader.read_string();
-    }
+    TileResult result = step_->finalize_tile(task, partials);
+    if (keep_result_) keep_result_(task.tile_index, result.entries);
     return result;
   }
 
@@ -65,12 +48,15 @@ class KnownResultStep final : public Step {
  private:
   std::unique_ptr<Step> step_;
   KnownResultLookup find_result_;
+  ResultConsumer keep_result_;
 };
 
 }  // namespace
 
-std::unique_ptr<Step> skip_known_tiles(std::unique_ptr<Step> step, KnownResultLookup find_result) {
-  return step ? std::make_unique<KnownResultStep>(std::move(step), std::move(find_result)) : nullptr;
+std::unique_ptr<Step> skip_known_tiles(std::unique_ptr<Step> step, KnownResultLookup find_result,
+                                       ResultConsumer keep_result) {
+  if (!step) return nullptr;
+  return std::make_unique<KnownResultStep>(std::move(step), std::move(find_result), std::move(keep_result));
 }
 
 void record_passed_check(JobCache& cache, const CacheKey& key) {
