@@ -24,7 +24,7 @@ std::string escape_html(std::string_view text);
 // Formats the literal `pattern`. Every argument that is neither Markup nor a number is escaped.
 template <size_t kSize, typename... Arguments>
 Markup format_markup(const char (&pattern)[kSize], const Arguments&... arguments) {
-  const auto convert_argument = []<typename Argument>(const Argument& argument) {
+  [[maybe_unused]] const auto convert_argument = []<typename Argument>(const Argument& argument) {
     if constexpr (std::is_same_v<Argument, Markup>) {
       return std::string_view(argument.html);
     } else if constexpr (std::is_arithmetic_v<Argument>) {
