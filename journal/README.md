@@ -86,6 +86,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [The grid](grid.md)
 - [The grid on real machines](grid-on-machines.md)
 - [Where the time goes at full size](full-size.md)
+- [The short steps around the pass](short-steps.md)
 - [Blocks and the grid against release 0.5.0](blocks-against-release.md)
 - [Shuffling blocks with little room](block-room.md)
 - [Requests between members](member-exchange.md)

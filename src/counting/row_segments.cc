@@ -4,7 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <climits>
 #include <numeric>
+#include <optional>
 #include <utility>
 
 #include "encoding/scratch_buffer.h"
@@ -16,18 +19,40 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "counting/compress_lanes-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace {
-namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kWordBits = 64;
 constexpr size_t kByteValueCount = 256;
 
+// The low 16 bits of an entry of find_tables are a table index, and the others a row count.
+constexpr uint64_t kOneRow = uint64_t{1} << 16;
+constexpr size_t kShuffleSize = 16;
+constexpr hn::ScalableTag<uint8_t> kByteTag;
+using ByteVector = hn::Vec<hn::ScalableTag<uint8_t>>;
+
+// Returns table[index] for each of `indices`, by one shuffle for each 16 bytes of `table`, which is padded to as many.
+HWY_INLINE ByteVector look_up_bytes([[maybe_unused]] std::span<const uint8_t> table, ByteVector indices) {
+  auto result = indices;
+#if HWY_TARGET != HWY_SCALAR
+  const auto lanes = hn::And(indices, hn::Set(kByteTag, kShuffleSize - 1));
+  const auto first_indices = hn::Sub(indices, lanes);
+  for (size_t first = 0; first < table.size(); first += kShuffleSize) {
+    const auto values = hn::TableLookupBytes(hn::LoadDup128(kByteTag, &table[first]), lanes);
+    result = hn::IfThenElse(hn::Eq(first_indices, hn::Set(kByteTag, first)), values, result);
+  }
+#endif
+  return result;
+}
+
 // Finds the segments of the counted rows, one chunk at a time.
 class SegmentFinder {
  public:
-  explicit SegmentFinder(const SegmentInput& input) : input_(input) {
+  explicit SegmentFinder(const SegmentInput& input)
+      : input_(input), key_count_(input.table_indices.size() / input.class_count * kLabelCount) {
     byte_indices_.fill(UINT8_MAX);
     has_byte_indices_ = input.histogram_indices.size() <= kByteValueCount && HWY_TARGET != HWY_SCALAR &&
                         input.table_indices.size() <= size_t{UINT8_MAX} * input.class_count;
@@ -37,7 +62,7 @@ class SegmentFinder {
   // Sets a bit of `mask` and appends to `segments` for each counted one of `rows`. Returns their number.
   size_t find_segments(Range rows, uint64_t* mask, uint32_t* segments) {
     if (has_byte_indices_ && rows.size() == kChunkRowCount) {
-      look_up_bytes(load_nodes(rows.begin));
+      find_histograms(rows.begin);
       return compress_segments(&input_.row_classes[rows.begin], mask, segments);
     }
     size_t count = 0;
@@ -52,7 +77,101 @@ class SegmentFinder {
     return count;
   }
 
+  // The same for a chunk of one treatment with few segments, none of which is listed, but appends to `tables`, and adds
+  // the rows to their segments' `entries`. Returns nothing for other rows.
+  std::optional<size_t> find_treatment_tables(Range rows, uint64_t* mask, uint16_t* tables, uint64_t* entries) {
+    if (!has_byte_indices_ || rows.size() != kChunkRowCount || key_count_ > kMaxKeyCount) return std::nullopt;
+    const uint8_t* const classes = &input_.row_classes[rows.begin];
+    if (!select_treatment(classes)) return std::nullopt;
+    find_histograms(rows.begin);
+    HWY_ALIGN std::array<uint16_t, kChunkRowCount> row_tables;
+    find_keys(classes, mask, row_tables.data());
+    size_t count = 0;
+    for (size_t key = 0; key < key_count_; ++key) {
+      const size_t key_row_count = count_key_rows(key);
+      entries[get_key_segment(key)] += key_row_count * kOneRow;
+      count += key_row_count;
+    }
+    if (count == kChunkRowCount) {
+      std::ranges::copy(row_tables, tables);
+      return count;
+    }
+    const CompressTag<uint16_t> tag;
+    constexpr size_t kLaneCount = hn::MaxLanes(CompressTag<uint16_t>());
+    for (size_t first = 0; first < kChunkRowCount; first += kWordBits, ++mask) {
+      uint64_t word = *mask;
+      HWY_UNROLL(8)
+      for (size_t lane = 0; lane < kWordBits; lane += kLaneCount, word >>= kLaneCount) {
+        const uint64_t bits = word & ((uint64_t{1} << kLaneCount) - 1);
+        hn::StoreU(compress_lanes(tag, hn::Load(tag, &row_tables[first + lane]), bits), tag, tables);
+        tables += hwy::PopCount(bits);
+      }
+    }
+    return count;
+  }
+
  private:
+  // Within one treatment, a row's key is histogram index * kLabelCount + label. Each key costs a comparison for each
+  // vector of rows, so more are slower than a scalar update of each row's entry (journal/short-steps.md).
+  static constexpr size_t kMaxKeyCount = 8;
+
+  [[nodiscard]] size_t get_key_segment(size_t key) const {
+    return key / kLabelCount * input_.class_count + get_class_index(treatment_, key % kLabelCount);
+  }
+
+  // Returns whether the chunk's unfiltered rows have one treatment, all of whose segments have tables.
+  bool select_treatment(const uint8_t* classes) {
+    const auto class_count = hn::Set(kByteTag, input_.class_count);
+    auto min_classes = class_count;
+    auto max_classes = hn::Zero(kByteTag);
+    for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(kByteTag)) {
+      const auto vector = hn::LoadU(kByteTag, classes + index);
+      min_classes = hn::Min(min_classes, vector);
+      max_classes = hn::Max(max_classes, hn::IfThenElseZero(hn::Lt(vector, class_count), vector));
+    }
+    const size_t treatment = get_class_treatment(hn::ReduceMax(kByteTag, max_classes));
+    if (get_class_treatment(hn::ReduceMin(kByteTag, min_classes)) != treatment) return false;
+    if (std::exchange(treatment_, treatment) == treatment) return has_key_tables_;
+    has_key_tables_ = true;
+    for (size_t key = 0; key < key_count_; ++key) {
+      const uint16_t table_index = input_.table_indices[get_key_segment(key)];
+      has_key_tables_ = has_key_tables_ && table_index != 0;
+      low_table_bytes_[key] = table_index & UINT8_MAX;
+      high_table_bytes_[key] = table_index >> CHAR_BIT;
+    }
+    return has_key_tables_;
+  }
+
+  // Replaces the histogram indices in chunk_ by keys, or by UINT8_MAX, and writes the table index of each counted row.
+  void find_keys(const uint8_t* classes, uint64_t* mask, uint16_t* row_tables) {
+    static_assert(kLabelCount == 2 && std::endian::native == std::endian::little);
+    const auto uncounted = hn::Set(kByteTag, UINT8_MAX);
+    const auto class_count = hn::Set(kByteTag, input_.class_count);
+    const auto first_class = hn::Set(kByteTag, count_classes(treatment_));
+    const std::span<const uint8_t> low_bytes(low_table_bytes_.data(), key_count_);
+    const std::span<const uint8_t> high_bytes(high_table_bytes_.data(), key_count_);
+    for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(kByteTag)) {
+      const auto histograms = hn::Load(kByteTag, &chunk_[index]);
+      const auto row_classes = hn::LoadU(kByteTag, classes + index);
+      const auto is_counted = hn::And(hn::Ne(histograms, uncounted), hn::Lt(row_classes, class_count));
+      const auto keys = hn::IfThenElse(
+          is_counted, hn::Add(hn::Add(histograms, histograms), hn::Sub(row_classes, first_class)), uncounted);
+      hn::Store(keys, kByteTag, &chunk_[index]);
+      hn::StoreMaskBits(kByteTag, is_counted, reinterpret_cast<uint8_t*>(mask) + index / CHAR_BIT);
+      hn::StoreInterleaved2(look_up_bytes(low_bytes, keys), look_up_bytes(high_bytes, keys), kByteTag,
+                            reinterpret_cast<uint8_t*>(row_tables + index));
+    }
+  }
+
+  [[nodiscard]] size_t count_key_rows(size_t key) const {
+    const auto keys = hn::Set(kByteTag, key);
+    auto counts = hn::Zero(kByteTag);
+    HWY_UNROLL(8)
+    for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(kByteTag))
+      counts = hn::Sub(counts, hn::VecFromMask(kByteTag, hn::Eq(hn::Load(kByteTag, &chunk_[index]), keys)));
+    return hn::ReduceSum(hn::ScalableTag<uint64_t>(), hn::SumsOf8(counts));
+  }
+
   [[nodiscard]] uint32_t get_node(size_t row) const {
     if (!input_.narrow_row_nodes.empty()) return input_.narrow_row_nodes[row];
     return input_.row_nodes.empty() ? 0 : input_.row_nodes[row];
@@ -73,24 +192,12 @@ class SegmentFinder {
     return chunk_.data();
   }
 
-  // Writes the histogram index of each of `nodes` to chunk_, by one shuffle for each 16 nodes of the tree.
-  void look_up_bytes([[maybe_unused]] const uint8_t* nodes) {
-#if HWY_TARGET != HWY_SCALAR
-    constexpr size_t kShuffleSize = 16;
-    const hn::ScalableTag<uint8_t> tag;
-    const size_t node_count = input_.histogram_indices.size();
-    for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(tag)) {
-      const auto vector = hn::LoadU(tag, nodes + index);
-      const auto lanes = hn::And(vector, hn::Set(tag, kShuffleSize - 1));
-      const auto first_nodes = hn::Sub(vector, lanes);
-      auto result = hn::Zero(tag);
-      for (size_t first = 0; first < node_count; first += kShuffleSize) {
-        const auto values = hn::TableLookupBytes(hn::LoadDup128(tag, &byte_indices_[first]), lanes);
-        result = hn::IfThenElse(hn::Eq(first_nodes, hn::Set(tag, first)), values, result);
-      }
-      hn::Store(result, tag, &chunk_[index]);
-    }
-#endif
+  // Writes the histogram index of each row of the chunk to chunk_.
+  void find_histograms(size_t first_row) {
+    const uint8_t* const nodes = load_nodes(first_row);
+    const std::span<const uint8_t> table(byte_indices_.data(), input_.histogram_indices.size());
+    for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(kByteTag))
+      hn::Store(look_up_bytes(table, hn::LoadU(kByteTag, nodes + index)), kByteTag, &chunk_[index]);
   }
 
   size_t compress_segments(const uint8_t* classes, uint64_t* mask, uint32_t* segments) const {
@@ -118,23 +225,32 @@ class SegmentFinder {
   bool has_byte_indices_;
   HWY_ALIGN std::array<uint8_t, kByteValueCount> byte_indices_;  // histogram_indices, with UINT8_MAX if uncounted.
   HWY_ALIGN std::array<uint8_t, kChunkRowCount> chunk_;
+  size_t key_count_;
+  size_t treatment_ = SIZE_MAX;  // The three members below describe its keys.
+  bool has_key_tables_ = false;
+  std::array<uint8_t, kShuffleSize> low_table_bytes_{};
+  std::array<uint8_t, kShuffleSize> high_table_bytes_{};
 };
 
 // Writes the mask of the rows and the table index of each counted row, and returns their number. Each segment has four
-// `entries`, which are `copy_stride` apart, so that rows of one segment do not wait for each other. An entry has the
-// table index in its low 16 bits and a row count above them, so that one load serves both.
+// `entries`, which are `copy_stride` apart, so that rows of one segment do not wait for each other. One load of an
+// entry serves its table index and its row count.
 size_t find_tables(const SegmentInput& input, size_t row_count, uint64_t* mask, uint16_t* tables, uint64_t* entries,
                    size_t copy_stride, std::vector<std::pair<uint32_t, uint32_t>>& listed_rows) {
-  constexpr uint64_t kOneRow = uint64_t{1} << 16;
   SegmentFinder finder(input);
   const std::array<uint64_t*, 4> copies = {entries, entries + copy_stride, entries + 2 * copy_stride,
                                            entries + 3 * copy_stride};
   HWY_ALIGN std::array<uint32_t, kChunkRowCount + RowSelection::kPaddingCount> segments;
   size_t position = 0;
   for (size_t row = 0; row < row_count; row += kChunkRowCount) {
-    const size_t count =
-        finder.find_segments({row, std::min(row + kChunkRowCount, row_count)}, mask + row / kWordBits, segments.data());
+    const Range rows{row, std::min(row + kChunkRowCount, row_count)};
     uint16_t* const chunk_tables = tables + position;
+    if (const std::optional<size_t> count =
+            finder.find_treatment_tables(rows, mask + row / kWordBits, chunk_tables, entries)) {
+      position += *count;
+      continue;
+    }
+    const size_t count = finder.find_segments(rows, mask + row / kWordBits, segments.data());
     size_t index = 0;
     for (; index + copies.size() <= count; index += copies.size()) {
       HWY_UNROLL(4)

@@ -169,13 +169,14 @@ TEST_P(CountingTest, ReturnsTableIndexOfEveryPositionForBothNodeTypes) {
   constexpr uint32_t kClassCount = 6;
   std::vector<uint8_t> classes = generate_classes(kRowCount, kClassCount, random_);
   std::ranges::sort(std::span(classes).first(kRowCount / 2));
-  for (const uint32_t node_count : {1, 17, 255, 256}) {
+  for (const uint32_t node_count : {1, 2, 4, 17, 255, 256}) {
     std::vector<uint32_t> histogram_indices(node_count);
     std::iota(histogram_indices.rbegin(), histogram_indices.rend(), 0);
     if (node_count > 3) histogram_indices[3] = kUncountedNode;
     std::vector<uint64_t> row_counts(node_count * kClassCount);
     for (uint64_t& row_count : row_counts) row_count = random_() % 9 * 1000;
-    const std::vector<uint16_t> table_indices = assign_tables(row_counts, kClassCount, 64, SIZE_MAX);
+    std::vector<uint16_t> table_indices = assign_tables(row_counts, kClassCount, 64, SIZE_MAX);
+    for (uint16_t& index : table_indices) index *= node_count == 2 ? 1000 : 1;
     std::vector<uint32_t> nodes(kRowCount);
     std::vector<uint16_t> expected;
     for (size_t row = 0; row < kRowCount; ++row) {
