@@ -135,3 +135,29 @@ def test_partition_directories_of_small_decimals_give_the_flat_policy(cluster, t
     for members in ({"types": {"value": "number"}}, {"input": {"reader_version": 4}}):
         expected = cluster.compute_policy(write_job(tmp_path / "flat", job | members, [table]))
         assert cluster.compute_policy(write_job(tmp_path, job | members)) == expected
+
+
+UNKNOWN_UNION_MEMBER = b"\x0c\x64"  # The header of a struct with the field id 50, in Thrift's compact protocol.
+
+
+@pytest.mark.parametrize(
+    ("values", "annotation"),
+    [
+        (TEXTS, b"\x4c\x1c"),  # STRING.
+        (INTEGERS.cast(pa.timestamp("ns")), b"\x8c\x12\x1c\x3c"),  # The unit NANOS.
+        (pa.array([[1]] * ROW_COUNT), b"\x4c\x3c"),  # LIST.
+    ],
+    ids=["leaf", "time_unit", "group"],
+)
+def test_unknown_logical_type_affects_only_its_column(cluster, tmp_path, values, annotation):
+    job_path = write_job(tmp_path, create_job(features=["x"], categorical=[]), [create_value_table(values)])
+    expected_policy = cluster.compute_policy(job_path)
+    (path,) = tmp_path.rglob("*.parquet")
+    content = path.read_bytes()
+    start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    index = content.index(annotation, content.index(b"value", start)) + len(annotation) - 1
+    footer = content[start:index] + UNKNOWN_UNION_MEMBER + content[index + 1 : -8]
+    path.write_bytes(content[:start] + footer + len(footer).to_bytes(4, "little") + b"PAR1")
+    assert cluster.compute_policy(job_path) == expected_policy
+    job_path.write_text(json.dumps(json.loads(job_path.read_text()) | {"features": ["x", "value"]}))
+    assert 'column "value" has' in cluster.read_refusal(job_path)

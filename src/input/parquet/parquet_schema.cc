@@ -1,12 +1,17 @@
 #include "input/parquet/parquet_schema.h"
 
+#include <parquet/exception.h>
 #include <parquet/metadata.h>
 #include <parquet/schema.h>
 
 #include <algorithm>
 
+#include "input/parquet/thrift_reader.h"
+
 namespace exactsplit {
 namespace {
+
+using std::string_literals::operator""s;
 
 ValueType select_by_unit(parquet::LogicalType::TimeUnit::unit unit, ValueType millis, ValueType micros,
                          ValueType nanos) {
@@ -84,6 +89,46 @@ ParquetSchema convert_schema(const parquet::SchemaDescriptor& schema) {
   return columns;
 }
 
+std::shared_ptr<parquet::FileMetaData> parse_schema_elements(ByteView encoded) {
+  // libparquet parses only whole footers. This one has version 1, the schema, 0 rows and no row groups.
+  const Bytes footer = "\x15\x02\x19"s + Bytes(encoded) + "\x16\x00\x19\x0C\x00"s;
+  auto footer_size = static_cast<uint32_t>(footer.size());
+  return parquet::FileMetaData::Make(footer.data(), &footer_size);
+}
+
+bool is_valid_leaf(ByteView element) {
+  try {
+    // A list of two elements, of which the first is a root with one child.
+    return parse_schema_elements("\x2C\x48\x01r\x15\x02\x00"s + Bytes(element)) != nullptr;
+  } catch (const parquet::ParquetException&) {
+    return false;
+  }
+}
+
+// libparquet rejects the whole schema for an unknown logical type of a group, or an unknown parameter of a leaf's. In
+// the result, groups are lists, and those leaves have a type without parameters that it takes for unknown.
+Bytes replace_rejected_logical_types(ByteView encoded) {
+  constexpr size_t kPhysicalTypeId = 1;
+  constexpr ThriftField kLogicalTypeField{10, ThriftType::kStruct};
+  const Bytes list_type = "\x3C\x00\x00"s;
+  const Bytes unknown_type = "\x0C\xFE\x7F\x00\x00"s;  // The union's member 8191.
+  ThriftReader reader(encoded);
+  Bytes result;
+  const char* copied_end = encoded.data();
+  for (uint64_t count = reader.read_struct_count(); count > 0; --count) {
+    const char* const element_begin = reader.get_remaining().data();
+    ByteView logical_type;
+    const ThriftIntegers integers = reader.read_struct([&](ThriftField field) {
+      if (field == kLogicalTypeField) logical_type = reader.read_encoded_value(field.type);
+    });
+    const bool is_leaf = integers.has_field(kPhysicalTypeId);
+    if (logical_type.empty() || (is_leaf && is_valid_leaf({element_begin, reader.get_remaining().data()}))) continue;
+    result.append(copied_end, logical_type.data()).append(is_leaf ? unknown_type : list_type);
+    copied_end = logical_type.data() + logical_type.size();
+  }
+  return result.append(copied_end, encoded.data() + encoded.size());
+}
+
 }  // namespace
 
 uint64_t ParquetSchema::estimate_memory_bytes() const {
@@ -123,11 +168,13 @@ int64_t get_nanoseconds_per_unit(ValueType type) {
 }
 
 ParquetSchema decode_parquet_schema(ByteView encoded) {
-  // libparquet parses only whole footers. This one has version 1, the schema, 0 rows and no row groups.
-  using namespace std::string_literals;
-  const Bytes footer = "\x15\x02\x19"s + Bytes(encoded) + "\x16\x00\x19\x0C\x00"s;
-  auto footer_size = static_cast<uint32_t>(footer.size());
-  ParquetSchema schema = convert_schema(*parquet::FileMetaData::Make(footer.data(), &footer_size)->schema());
+  std::shared_ptr<parquet::FileMetaData> metadata;
+  try {
+    metadata = parse_schema_elements(encoded);
+  } catch (const parquet::ParquetException&) {
+    metadata = parse_schema_elements(replace_rejected_logical_types(encoded));
+  }
+  ParquetSchema schema = convert_schema(*metadata->schema());
   schema.encoded = encoded;
   return schema;
 }
