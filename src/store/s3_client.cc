@@ -1,5 +1,6 @@
 #include "store/s3_client.h"
 
+#include <aws/core/utils/HashingUtils.h>
 #include <aws/core/utils/StringUtils.h>
 #include <aws/s3/model/CopyObjectRequest.h>
 #include <aws/s3/model/DeleteObjectRequest.h>
@@ -25,6 +26,7 @@
 #include "store/s3_errors.h"
 #include "store/s3_http_client.h"
 #include "store/s3_sdk.h"
+#include "store/s3_write_settings.h"
 #include "store/span_stream.h"
 #include "store/throttling_monitor.h"
 
@@ -126,6 +128,37 @@ s3::ListObjectsV2Outcome request_page(const Aws::S3::S3Client& client, s3::ListO
       return create_response_error(fmt::format("the listed key {:?} lacks the requested prefix", key));
   }
   return outcome;
+}
+
+// Like request_page, for a bucket that lists only prefixes that end with '/', and has no StartAfter.
+s3::ListObjectsV2Outcome request_directory_page(const Aws::S3::S3Client& client,
+                                                const s3::ListObjectsV2Request& request) {
+  const std::string& prefix = request.GetPrefix();
+  auto directory_request = create_list_request({request.GetBucket(), prefix.substr(0, prefix.rfind('/') + 1)});
+  if (request.DelimiterHasBeenSet()) directory_request.SetDelimiter(request.GetDelimiter());
+  if (request.MaxKeysHasBeenSet()) directory_request.SetMaxKeys(request.GetMaxKeys());
+  if (request.ContinuationTokenHasBeenSet()) directory_request.SetContinuationToken(request.GetContinuationToken());
+  s3::ListObjectsV2Outcome outcome = request_page(client, directory_request);
+  if (!outcome.IsSuccess()) return outcome;
+  s3::ListObjectsV2Result& page = outcome.GetResult();
+  Aws::Vector<s3::Object> objects = page.GetContents();
+  std::erase_if(objects, [&](const s3::Object& object) {
+    const std::string key = decode_key(page, object);
+    return !key.starts_with(prefix) || key <= request.GetStartAfter();
+  });
+  page.SetContents(std::move(objects));
+  return outcome;
+}
+
+// What a bucket may require, which the client learns from its rejection of a request.
+enum class BucketRequirement : uint8_t {
+  kContentChecksum,  // As with Object Lock.
+  kDirectoryListing  // As an S3 Express directory bucket.
+};
+
+bool may_lack_requirement(const S3Error& error) {
+  const std::string& code = error.GetExceptionName();
+  return code == "InvalidRequest" || code == "MissingContentMD5" || code == "NotImplemented";
 }
 
 void append_objects(const s3::ListObjectsV2Result& page, std::vector<S3ObjectInfo>& objects) {
@@ -252,6 +285,30 @@ class S3Client::Implementation {
     }
   }
 
+  // Returns send_attempt(meets_requirement), which is false unless the bucket rejects that.
+  template <typename Function>
+  std::invoke_result_t<Function, bool> send_as_required(const std::string& bucket, BucketRequirement requirement,
+                                                        const Function& send_attempt) {
+    std::unique_lock lock(mutex_);
+    const bool is_required = bucket_requirements_.contains({bucket, requirement});
+    lock.unlock();
+    auto outcome = send_attempt(is_required);
+    if (is_required || outcome.IsSuccess() || !may_lack_requirement(outcome.GetError())) return outcome;
+    auto second_outcome = send_attempt(true);
+    if (!second_outcome.IsSuccess()) return second_outcome;
+    lock.lock();
+    bucket_requirements_.emplace(bucket, requirement);
+    return second_outcome;
+  }
+
+  s3::ListObjectsV2Outcome send_page_attempt(const Aws::S3::S3Client& client, const s3::ListObjectsV2Request& request) {
+    if ((request.GetPrefix().empty() || request.GetPrefix().ends_with('/')) && !request.StartAfterHasBeenSet())
+      return request_page(client, request);
+    return send_as_required(request.GetBucket(), BucketRequirement::kDirectoryListing, [&](bool lists_directory) {
+      return lists_directory ? request_directory_page(client, request) : request_page(client, request);
+    });
+  }
+
   bool needs_confirmation() {
     if (!options_.confirms_responses) return false;
     std::call_once(scheme_flag_, [this] {
@@ -291,7 +348,7 @@ class S3Client::Implementation {
     auto outcome = send_with_retries(allowed_prefix.bucket, send_attempt);
     if (is_forbidden(outcome) && !is_denial_confirmed(probe_name)) {
       const auto request = create_list_request(allowed_prefix).WithMaxKeys(1);
-      const auto list_allowed_prefix = [&](auto& client) { return request_page(client, request); };
+      const auto list_allowed_prefix = [&](auto& client) { return send_page_attempt(client, request); };
       for (int index = 0; index < kDenialConfirmationCount && is_forbidden(outcome); ++index) {
         std::this_thread::sleep_for(confirmation_time / kDenialConfirmationCount);
         check_outcome(send_with_retries(allowed_prefix.bucket, list_allowed_prefix, 1), "list", allowed_prefix);
@@ -369,9 +426,24 @@ class S3Client::Implementation {
   }
 
   s3::PutObjectOutcome send_put(s3::PutObjectRequest request, ByteView bytes) {
+    const S3WriteSettings settings = read_s3_write_settings();
+    settings.add_encryption_headers(request);
+    if (settings.uses_generation_match && request.IfNoneMatchHasBeenSet()) {
+      // The SDK has no other hook between its signature and the transfer. Its request is no constant object.
+      request.SetRequestSignedHandler([this](const Aws::Http::HttpRequest& signed_request) {
+        convert_to_generation_match(const_cast<Aws::Http::HttpRequest&>(signed_request),
+                                    credentials_->GetAWSCredentials());
+      });
+    }
     return send_write(request.GetBucket(), [&](auto& client) {
-      request.SetBody(std::make_shared<std::stringstream>(Bytes(bytes)));
-      return client.PutObject(request);
+      return send_as_required(request.GetBucket(), BucketRequirement::kContentChecksum, [&](bool has_checksum) {
+        using Aws::Utils::HashingUtils;
+        s3::PutObjectRequest attempt = request;
+        attempt.SetBody(std::make_shared<std::stringstream>(Bytes(bytes)));
+        if (has_checksum)
+          attempt.SetContentMD5(HashingUtils::Base64Encode(HashingUtils::CalculateMD5(*attempt.GetBody())));
+        return client.PutObject(attempt);
+      });
     });
   }
 
@@ -391,7 +463,7 @@ class S3Client::Implementation {
   }
 
   s3::ListObjectsV2Outcome send_list(const s3::ListObjectsV2Request& request) {
-    const auto send_attempt = [&](auto& client) { return request_page(client, request); };
+    const auto send_attempt = [&](auto& client) { return send_page_attempt(client, request); };
     return send_until_confirmed([&] { return send_with_retries(request.GetBucket(), send_attempt); },
                                 compute_page_checksum);
   }
@@ -459,6 +531,7 @@ class S3Client::Implementation {
   std::mutex mutex_;
   std::shared_ptr<S3CredentialsProvider> credentials_;  // Constant after the first call of get_sdk_client.
   std::set<std::string> confirmed_denials_;
+  std::set<std::pair<std::string, BucketRequirement>> bucket_requirements_;
   std::map<std::string, RequestPacer> pacers_by_bucket_;
   std::map<std::string, std::string> regions_by_bucket_;  // An empty region is the configured one.
   std::map<std::string, std::unique_ptr<Aws::S3::S3Client>> sdk_clients_by_region_;
@@ -492,9 +565,10 @@ std::vector<S3ObjectInfo> S3Client::probe_prefix(const S3Location& prefix, const
   auto request = create_list_request(prefix);
   if (extent == ProbeExtent::kAllChildren) request.SetDelimiter("/");
   const auto send_request = [&] {
-    return implementation_->send_probe(fmt::format("list {}/{}", prefix.bucket, prefix.key),
-                                       {prefix.bucket, allowed_prefix}, kListingDenialConfirmationTime,
-                                       [&](auto& client) { return request_page(client, request); });
+    return implementation_->send_probe(
+        fmt::format("list {}/{}", prefix.bucket, prefix.key), {prefix.bucket, allowed_prefix},
+        kListingDenialConfirmationTime,
+        [&](auto& client) { return implementation_->send_page_attempt(client, request); });
   };
   auto outcome = implementation_->send_until_confirmed(send_request, compute_page_checksum);
   if (is_forbidden(outcome)) return {};
@@ -595,6 +669,7 @@ bool S3Client::try_create_object(const S3Location& location, ByteView bytes) {
 bool S3Client::copy_object(const S3Location& source, const S3Location& destination) {
   auto request = create_request<s3::CopyObjectRequest>(destination);
   request.SetCopySource(source.bucket + '/' + source.key);
+  read_s3_write_settings().add_encryption_headers(request);
   const auto outcome = implementation_->send_write(request.GetBucket(), [&](auto& client) -> s3::CopyObjectOutcome {
     s3::CopyObjectOutcome attempt = client.CopyObject(request);
     // The server sends the status 200 before it has finished.

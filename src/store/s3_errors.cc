@@ -99,6 +99,8 @@ void throw_request_error(const S3Error& error, std::string_view operation, const
     remedy =
         "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance "
         "credentials";
+    if (operation == "write" && status == 403)
+      remedy += "; if the bucket's policy requires an encryption header, set EXACTSPLIT_S3_ENCRYPTION";
     if (const std::string cause = describe_unusable_profile(); !cause.empty()) remedy.insert(0, "; " + cause);
   }
   const std::string message =

@@ -137,8 +137,10 @@ class S3Store final : public Store {
     const bool is_write_once = !call_client(&S3Client::put_object_if_absent, location, "2");
     call_client(&S3Client::delete_object, location);
     if (!is_write_once) {
-      throw_refused("cannot use store \"s3://{}/{}\": the server ignores If-None-Match, so put-if-absent does not work",
-                    root_.bucket, root_.key);
+      throw_refused(
+          "cannot use store \"s3://{}/{}\": the server ignores If-None-Match, so put-if-absent does not work; for "
+          "Google Cloud Storage, set EXACTSPLIT_S3_PRECONDITION=x-goog-if-generation-match",
+          root_.bucket, root_.key);
     }
   }
 
