@@ -327,6 +327,27 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Document"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/gc:
+    post:
+      operationId: collect_garbage
+      summary: Remove old objects from the store
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [older_than_ms]
+              additionalProperties: false
+              properties:
+                older_than_ms: {type: integer, minimum: 1}
+                dry_run: {type: boolean, default: false}
+                include:
+                  type: array
+                  items: {type: string, enum: [succeeded-jobs, manifests, inventories, audit-log, interrupted-runs]}
+      responses:
+        "200": {$ref: "#/components/responses/Document"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/policies:
     get:
       operationId: list_policy_results

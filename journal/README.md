@@ -150,6 +150,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 
 - [Users' tokens](users.md)
 - [The image, the chart and the default disk limit](kubernetes.md)
+- [Retention, and real buckets](retention.md)
 
 ## Source
 

@@ -7,13 +7,21 @@
 namespace exactsplit {
 namespace {
 
+auto read_copy(Store& store, const std::string& key, const auto& read_key) {
+  if (auto object = read_key(kRetainedPrefix + key)) return object;
+  for (const StoreEntry& entry : store.probe_prefix(kTrashPrefix + key + ",")) {
+    if (auto object = read_key(entry.key)) return object;
+  }
+  return read_key(kRetainedPrefix + key);  // `gc` may have moved it back from the trash meanwhile.
+}
+
 auto read_object_or_copy(Store& store, const std::string& key, const auto& read_key) {
   try {
     if (auto object = read_key(key)) return object;
   } catch (const Error&) {
     if (!store.contains(kRetainedPrefix + key)) throw;
   }
-  return read_key(kRetainedPrefix + key);
+  return read_copy(store, key, read_key);
 }
 
 // A large object is not uploaded before a lookup has shown that it is absent.
@@ -37,6 +45,11 @@ bool has_header_of(Store& store, const std::string& key, const VerifiedObject& o
 }
 
 }  // namespace
+
+void record_content_use(Store& store, const std::string& key) {
+  const auto time_ms = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  store.put_unconfirmed(fmt::format("{}{},{}", kUsePrefix, key, time_ms), encode_object(""));
+}
 
 bool has_content(Store& store, const std::string& key, const std::function<bool(ByteView)>& is_expected) {
   try {
@@ -89,7 +102,7 @@ std::optional<VerifiedObject> verify_content_object(Store& store, const std::str
 
 std::optional<uint64_t> get_content_object_size(Store& store, const std::string& key) {
   if (const std::optional<uint64_t> size = store.get_size(key)) return size;
-  return store.get_size(kRetainedPrefix + key);
+  return read_copy(store, key, std::bind_front(&Store::get_size, &store));
 }
 
 }  // namespace exactsplit

@@ -15,6 +15,15 @@ namespace exactsplit {
 // backup that has an outcome also has every object that was stored here before that outcome.
 inline const std::string kRetainedPrefix = "outcomes/objects/";
 
+// While `gc` removes the object at KEY, it keeps a copy at this prefix, followed by "KEY,RUN_ID".
+inline const std::string kTrashPrefix = "gc/trash/";
+// Followed by "KEY,TIME_MS".
+inline const std::string kUsePrefix = "gc/uses/";
+
+// Makes `gc` count the object's age from now. Call it before the put of an object that a client requests. Has the
+// durability of Store::put_unconfirmed.
+void record_content_use(Store& store, const std::string& key);
+
 // Returns whether the object exists, is intact and satisfies `is_expected`.
 bool has_content(Store& store, const std::string& key, const std::function<bool(ByteView)>& is_expected);
 
@@ -32,7 +41,8 @@ void retain_content_object(Store& store, const std::string& key, const std::opti
 // Returns nothing unless the retained copy is intact and durable. Never throws Error.
 std::optional<VerifiedObject> verify_retained_copy(Store& store, const std::string& key, size_t chunk_size);
 
-// All use the retained copy if the object is absent, and the first two also if it is unreadable.
+// All use the retained copy or else the trash if the object is absent, and the first two use the retained copy also if
+// it is unreadable.
 std::optional<Bytes> read_content_object(Store& store, const std::string& key);
 std::optional<VerifiedObject> verify_content_object(Store& store, const std::string& key, size_t chunk_size);
 std::optional<uint64_t> get_content_object_size(Store& store, const std::string& key);

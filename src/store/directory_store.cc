@@ -1,9 +1,12 @@
 #include "store/directory_store.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <fstream>
 #include <mutex>
+#include <ranges>
 #include <set>
 
 #include "common/file.h"
@@ -100,6 +103,17 @@ class DirectoryStore final : public Store {
     std::error_code error;
     if (contains(key)) fs::remove(get_path(key), error);
     check_error(error, "remove", key);
+  }
+
+  void remove_empty_directories(const std::string& prefix) override {
+    validate_key_prefix(prefix);
+    std::vector<fs::path> directories{root_ / prefix};
+    std::error_code error;
+    for (fs::recursive_directory_iterator file(root_ / prefix, error); !error && file != fs::end(file);
+         file.increment(error)) {
+      if (file->is_directory(error)) directories.push_back(file->path());
+    }
+    for (const fs::path& directory : directories | std::views::reverse) ::rmdir(directory.c_str());
   }
 
   void check_put_if_absent() override {
@@ -217,7 +231,7 @@ class DirectoryStore final : public Store {
   const std::string marker_key_;
   std::atomic<bool> has_root_ = false;
   std::mutex mutex_;
-  std::set<std::string> durable_directories_;  // The store never removes a directory.
+  std::set<std::string> durable_directories_;  // See remove_empty_directories.
 };
 
 }  // namespace

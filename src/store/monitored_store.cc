@@ -92,6 +92,7 @@ class MonitoredStore final : public Store {
   std::string fetch_copy_id() override { return store_->fetch_copy_id(); }
   void overwrite(const std::string& key, ByteView bytes) override { store_->overwrite(key, bytes); }
   void remove(const std::string& key) override { store_->remove(key); }
+  void remove_empty_directories(const std::string& prefix) override { store_->remove_empty_directories(prefix); }
   void check_put_if_absent() override { store_->check_put_if_absent(); }
   void check_readable() override { store_->check_readable(); }
   [[nodiscard]] uint32_t get_backoff_factor() const override { return store_->get_backoff_factor(); }

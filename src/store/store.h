@@ -111,6 +111,10 @@ class Store {
   // Removes the object if it exists. A power loss may undo the removal.
   virtual void remove(const std::string& key) = 0;
 
+  // Removes the directory `prefix`, which ends with '/', and those below it, unless they hold a file. A concurrent put
+  // below `prefix` may fail, or be undone by a power loss.
+  virtual void remove_empty_directories(const std::string& /*prefix*/) {}
+
   // Throws kRefused if the store lets a put-if-absent replace an object. Costs two puts and a removal of a private key,
   // so concurrent callers do not contend.
   virtual void check_put_if_absent() = 0;

@@ -25,6 +25,7 @@ MIN_ROLES = {
     "GET /v1/tokens": "admin",
     "POST /v1/tokens/revoke": "admin",
     "GET /v1/audit-log": "admin",
+    "POST /v1/gc": "admin",
     "GET /metrics": "admin",
     "POST /v1/tokens": None,
     "POST /v1/listings": None,

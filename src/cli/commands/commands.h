@@ -28,6 +28,7 @@ void add_generate_command(CommandLine parent);
 void add_cluster_command(CommandLine parent);
 void add_token_command(CommandLine parent);
 void add_audit_log_command(CommandLine parent);
+void add_gc_command(CommandLine parent);
 void add_worker_command(CommandLine parent);
 
 // Declares the commands whose code uses neither Arrow nor the store.
@@ -60,6 +61,7 @@ inline void add_all_commands(CommandLine program) {
   add_cluster_command(program);
   add_token_command(program);
   add_audit_log_command(program);
+  add_gc_command(program);
   add_worker_command(program);
 }
 

@@ -103,10 +103,13 @@ std::unique_ptr<Step> FreezeProgram::create_freeze_step(double progress_end) {
 
 JobOutput FreezeProgram::build_output() {
   const std::string digest = manifest_->compute_digest();
-  // Also a cited manifest, which the store may have lost or corrupted since a worker cached it.
+  // Also a cited manifest, which the store may have lost or corrupted since a worker cached it. `gc` leaves only
+  // its retained copy.
   const std::string key = get_manifest_key(digest);
   const auto is_expected = [this](ByteView bytes) { return is_encoding_of(bytes, *manifest_); };
-  if (!context_.job->manifest || !has_content(*context_.store, key, is_expected))
+  if (!context_.job->manifest ||
+      (!has_content(*context_.store, key, is_expected) &&
+       (context_.store->contains(key) || !has_content(*context_.store, kRetainedPrefix + key, is_expected))))
     put_content_without_barrier(*context_.store, key, encode_manifest(*manifest_));
   return {digest + "\n",
           {{"row_count", totals_.row_count}, {"filtered_row_count", totals_.filtered_row_count}, {"manifest", digest}}};

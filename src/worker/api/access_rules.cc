@@ -58,6 +58,7 @@ constexpr auto kRouteRules = std::to_array<RouteRule>({
     {"GET /v1/tokens", UserRole::kAdmin},
     {"POST /v1/tokens/revoke", UserRole::kAdmin},
     {"GET /v1/audit-log", UserRole::kAdmin},
+    {"POST /v1/gc", UserRole::kAdmin},
     {"GET /metrics", UserRole::kAdmin},
 });
 

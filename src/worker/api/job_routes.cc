@@ -113,6 +113,7 @@ std::shared_ptr<const Outcome> find_outcome(ApiContext& context, const HttpReque
   const auto record = find_record(context, get_job_id(request));
   auto outcome = context.services.job_store.load_outcome(*record);
   if (!outcome) throw_unavailable("job_id={} has not finished; wait for its status to be final", record->id);
+  refuse_removed_job(record->id, outcome.get());
   return outcome;
 }
 
@@ -122,16 +123,21 @@ nlohmann::json describe_stored_job(ApiContext& context, const std::string& job_i
 
 // One corrupt, unreadable or newer object must not hide the other jobs.
 nlohmann::json describe_listed_job(ApiContext& context, const std::string& job_id) {
+  std::string message;
   try {
     return read_unless_defective(context.services.store, [&] { return describe_stored_job(context, job_id); });
-  } catch (const NotFoundError&) {
-    throw_unavailable("cannot list the jobs: job_id={} was removed during the listing; retry", job_id);
+  } catch (const NotFoundError& error) {
+    message = error.what();
+    // An interrupted `gc` may have left the record.
+    if (!context.services.job_store.probe_record(job_id))
+      throw_unavailable("cannot list the jobs: job_id={} was removed during the listing; retry", job_id);
   } catch (const Error& error) {
     if (error.get_kind() == ErrorKind::kUnavailable) throw;
-    nlohmann::json status = describe_job({.id = job_id}, nullptr);
-    status.update({{"state", "unreadable"}, {"error", error.what()}});
-    return status;
+    message = error.what();
   }
+  nlohmann::json status = describe_job({.id = job_id}, nullptr);
+  status.update({{"state", "unreadable"}, {"error", message}});
+  return status;
 }
 
 HttpResponse create_repetition_response(ApiContext& context, const HttpRequest& request, const JobRecord& stored) {

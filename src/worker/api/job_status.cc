@@ -11,6 +11,7 @@
 #include "worker/membership/worker_directory.h"
 #include "worker/relay/peer_client.h"
 #include "worker/runtime/log.h"
+#include "worker/runtime/not_found_error.h"
 
 namespace exactsplit {
 
@@ -120,7 +121,13 @@ HttpResponse get_progress(ApiContext& context, const HttpRequest& request) {
 
 }  // namespace
 
+void refuse_removed_job(const std::string& job_id, const Outcome* outcome) {
+  if (outcome != nullptr && outcome->is_tombstone)
+    throw NotFoundError(fmt::format("cannot find job_id={}: {}", job_id, outcome->error));
+}
+
 nlohmann::json describe_job(const JobRecord& record, const Outcome* outcome) {
+  refuse_removed_job(record.id, outcome);
   nlohmann::json status{{"id", record.id},
                         {"kind", record.kind},
                         {"priority", get_priority_name(record.priority)},

@@ -8,6 +8,9 @@
 
 namespace exactsplit {
 
+// Throws NotFoundError if `outcome` is a tombstone, as all functions below that show an outcome do.
+void refuse_removed_job(const std::string& job_id, const Outcome* outcome);
+
 // Returns the status document of docs/api.md without `progress`. `outcome` is null for an unfinished job.
 nlohmann::json describe_job(const JobRecord& record, const Outcome* outcome);
 

@@ -85,20 +85,27 @@ StoredManifest find_manifest(ApiContext& context, const HttpRequest& request, Co
   return manifest;
 }
 
+// Returns the modification time of each name, below the first of `prefixes` that has it.
+std::map<std::string, int64_t> list_creation_times(Store& store, const std::vector<std::string>& prefixes) {
+  std::map<std::string, int64_t> times_ms;
+  for (const std::string& prefix : prefixes) {
+    for (const StoreEntry& entry : store.list(prefix))
+      times_ms.emplace(entry.key.substr(prefix.size()),
+                       entry.modification_time.time_since_epoch() / std::chrono::milliseconds(1));
+  }
+  return times_ms;
+}
+
 HttpResponse list_manifests(ApiContext& context, const HttpRequest& request) {
-  std::map<std::string, int64_t> creation_times_ms;
-  // The time at which another user stored the same manifest is no part of the response.
-  std::vector<std::string> prefixes{"manifests/", kRetainedPrefix + "manifests/"};
+  auto creation_times_ms = list_creation_times(context.services.store, {"manifests/", kRetainedPrefix + "manifests/"});
   if (!may_read_all(request)) {
-    prefixes.clear();
+    // The time at which another user stored the same manifest is no part of the response.
+    std::vector<std::string> prefixes;
     for (const Owner& owner : list_readable_owners(context, request))
       prefixes.push_back(get_owner_prefix(owner) + "manifests/");
-  }
-  for (const std::string& prefix : prefixes) {
-    for (const StoreEntry& entry : context.services.store.list(prefix)) {
-      creation_times_ms.emplace(entry.key.substr(prefix.size()),
-                                entry.modification_time.time_since_epoch() / std::chrono::milliseconds(1));
-    }
+    auto owned_times_ms = list_creation_times(context.services.store, prefixes);
+    std::erase_if(owned_times_ms, [&](const auto& entry) { return !creation_times_ms.contains(entry.first); });
+    creation_times_ms = std::move(owned_times_ms);
   }
   nlohmann::json manifests = nlohmann::json::array();
   for (const auto& [digest, time_ms] : creation_times_ms)
@@ -135,15 +142,17 @@ HttpResponse export_encoded_manifest(ApiContext& context, const HttpRequest& req
   return response;
 }
 
-HttpResponse create_import_response(ApiContext& context, const HttpRequest& request, const std::string& digest) {
+HttpResponse store_encoded_manifest(ApiContext& context, const HttpRequest& request, const std::string& digest,
+                                    ByteView bytes) {
+  record_content_use(context.services.store, get_manifest_key(digest));
+  put_content_object(context.services.store, get_manifest_key(digest), bytes);
   add_request_owner(context, request, get_manifest_key(digest));
   return create_json_response({{"digest", digest}});
 }
 
 HttpResponse store_manifest(ApiContext& context, const HttpRequest& request, const Manifest& manifest) {
   const std::string digest = manifest.compute_digest();
-  put_content_object(context.services.store, get_manifest_key(digest), encode_manifest(manifest));
-  return create_import_response(context, request, digest);
+  return store_encoded_manifest(context, request, digest, encode_manifest(manifest));
 }
 
 HttpResponse import_manifest(ApiContext& context, const HttpRequest& request) {
@@ -167,10 +176,7 @@ HttpResponse import_encoded_manifest(ApiContext& context, const HttpRequest& req
   const std::optional<std::string> digest = check_imported_manifest(context, request.body);
   RequestMemory memory(context, request.body.size());
   memory.add_bytes(request.body.size());  // put_content_object holds one copy at a time.
-  if (digest) {
-    put_content_object(context.services.store, get_manifest_key(*digest), request.body);
-    return create_import_response(context, request, *digest);
-  }
+  if (digest) return store_encoded_manifest(context, request, *digest, request.body);
   memory.add_bytes(kMaxDecodedBytesPerByte * request.body.size());
   return store_manifest(context, request, decode_untrusted_manifest(request.body));
 }

@@ -42,6 +42,7 @@ void add_inventory_routes(HttpServer& server, ApiContext& context);
 void add_prepared_routes(HttpServer& server, ApiContext& context);
 void add_worker_routes(HttpServer& server, ApiContext& context);
 void add_user_routes(HttpServer& server, ApiContext& context);  // Also sets the server's authorizer.
+void add_gc_route(HttpServer& server, ApiContext& context);
 void add_metrics_route(HttpServer& server, ApiContext& context);
 
 // Stores a cancellation with the message `reason` unless the job has an outcome, and stops the job. The audit log names

@@ -43,6 +43,11 @@ void check_absolute_paths(const JobInput& input) {
 
 std::string get_listing_key(const std::string& digest) { return "listings/" + digest; }
 
+void put_listing(Store& store, const std::string& digest, ByteView bytes) {
+  record_content_use(store, get_listing_key(digest));
+  put_content_object(store, get_listing_key(digest), bytes);
+}
+
 }  // namespace
 
 InventoryService::InventoryService(Store& store, JobStore& job_store, ObjectRelay& object_relay,
@@ -71,14 +76,14 @@ std::string InventoryService::create_listing(const JobInput& input, FileListMemo
   PathView view = file_inspector_.view_paths(input, memory);
   const Bytes bytes = encode_path_listing(view.listing);
   const ListingToken token = ListingToken::create_token(std::move(view.origin), bytes);
-  if (!token.digest.empty()) put_content_object(store_, get_listing_key(token.digest), bytes);
+  if (!token.digest.empty()) put_listing(store_, token.digest, bytes);
   return format_listing_token(token);
 }
 
 std::string InventoryService::store_listing(ByteView encoded_listing) {
   std::ignore = decode_path_listing(encoded_listing);
   std::string digest = compute_sha256(encoded_listing);
-  put_content_object(store_, get_listing_key(digest), encoded_listing);
+  put_listing(store_, digest, encoded_listing);
   return digest;
 }
 
@@ -170,6 +175,7 @@ bool InventoryService::has_inventory(const std::string& digest) {
 }
 
 void InventoryService::store_inventory(const Inventory& inventory) {
+  record_content_use(store_, get_inventory_key(inventory.digest));
   put_inventory(inventory, encode_inventory(inventory));
   store_.confirm_puts();
 }
@@ -208,6 +214,8 @@ std::shared_ptr<const Inventory> InventoryService::create_viewed_inventory(const
   check_absolute_paths(input);
   const auto view = has_plain_paths(input) ? std::optional(file_inspector_.view_paths(input, memory)) : std::nullopt;
   auto inventory = create_inventory(job_document, task_runner, memory, view ? &*view : nullptr);
+  record_content_use(store_, get_inventory_key(inventory->digest));
+  if (!store_.contains(get_inventory_key(inventory->digest))) put_inventory(*inventory, encode_inventory(*inventory));
   store_.confirm_puts();
   return inventory;
 }

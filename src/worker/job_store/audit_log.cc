@@ -12,7 +12,6 @@
 namespace exactsplit {
 namespace {
 
-const std::string kAuditPrefix = "audit/";
 constexpr size_t kMaxTextSize = 1024;
 constexpr size_t kMaxListedPathCount = 16;
 

@@ -10,6 +10,8 @@ namespace exactsplit {
 class Store;
 struct JobRecord;
 
+inline const std::string kAuditPrefix = "audit/";
+
 // Stores `members` with `event`, the token's `name` and this machine's time. The entry is durable after the store's
 // next durable put or confirm_puts.
 void put_audit_entry(Store& store, std::string_view event, const std::string& name, nlohmann::json members);

@@ -80,6 +80,7 @@ bool have_same_request(const JobRecord& first, const JobRecord& second) {
 }
 
 bool is_outcome_of(const Outcome& outcome, const JobRecord& record) {
+  if (outcome.is_tombstone) return true;
   if (outcome.record_checksum != 0) return outcome.record_checksum == record.checksum;
   // Release 0.2.0 cannot run the job of a later release, but it can cancel it.
   return record.release.empty() ||
@@ -204,6 +205,7 @@ Bytes encode_outcome(const Outcome& outcome) {
   nlohmann::json document = describe_outcome(outcome);
   document["record_checksum"] = fmt::format("{:016x}", outcome.record_checksum);
   if (!outcome.save_id.empty()) document["save_id"] = outcome.save_id;
+  if (outcome.is_tombstone) document["is_tombstone"] = true;
   // An error message may quote input that is not UTF-8.
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n" + outcome.result;
 }
@@ -230,6 +232,7 @@ Outcome decode_outcome(Bytes bytes, RecordContent content) {
         document.at("completion_time_ms").get_to(outcome.completion_time_ms);
         outcome.record_checksum = std::stoull(document.value("record_checksum", "0"), nullptr, 16);
         outcome.save_id = document.value("save_id", "");
+        outcome.is_tombstone = document.value("is_tombstone", false);
         return outcome;
       });
 }

@@ -82,6 +82,8 @@ struct Outcome {
   uint64_t record_checksum = 0;  // 0 in outcomes of release 0.2.0 and earlier.
   // Names the marker that was stored after the objects of the job's bundle. Empty if the outcome needs no marker.
   std::string save_id;
+  // Whether this is the tombstone that JobStore::remove_outcome has stored. It ends every record with its job id.
+  bool is_tombstone = false;
 
   // Set by JobStore for a large outcome, whose `result` and `job_document` then stay in the store. The result follows
   // the header line. Not stored.

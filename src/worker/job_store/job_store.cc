@@ -35,8 +35,6 @@ constexpr uint64_t kMaxJsonMemoryPerByte = 32;
 constexpr uint64_t kBatchMemoryDivisor = 64;
 constexpr std::chrono::seconds kListingWaitTimeout{20};
 constexpr std::chrono::hours kIdleInterval{1};
-const std::string kOutcomePrefix = "outcomes/";
-const std::string kJobPrefix = "jobs/";
 // A short-lived worker never rebuilds the index. For others, its listings cost a small part of the scans' requests.
 constexpr int64_t kScansUntilFirstRebuild = 3;
 constexpr int64_t kMinScansPerRebuild = 15;
@@ -53,8 +51,6 @@ std::string get_outcome_key(const std::string& job_id, size_t skipped_count) {
 int64_t compute_scan_count(size_t job_count) {
   return std::max(kMinScansPerRebuild, static_cast<int64_t>(job_count) / kRebuiltRecordsPerScan);
 }
-
-std::string get_save_prefix() { return fmt::format("{}saves/", kRetainedPrefix); }
 
 std::string get_save_key(const JobRecord& record, const Outcome& outcome) {
   return fmt::format("{}{},{}", get_save_prefix(), record.id, outcome.save_id);
@@ -109,6 +105,8 @@ void block_earlier_releases(Store& store, const std::string& job_id, uint64_t re
 
 }  // namespace
 
+std::string get_save_prefix() { return fmt::format("{}saves/", kRetainedPrefix); }
+
 std::string get_job_prefix(const std::string& job_id) { return kJobPrefix + job_id + "/"; }
 
 std::string get_pin_key(const JobRecord& record) {
@@ -146,14 +144,20 @@ JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& p
 
 // A backup that is no snapshot can hold an outcome without its record. Unless it can be read, nothing shows that it
 // belongs to another job.
-void JobStore::check_outcome_is_readable(const JobRecord& record) {
+void JobStore::check_request_id_is_usable(const JobRecord& record) {
+  bool is_removed = false;
   try {
-    std::ignore = has_outcome(record);
+    is_removed = has_tombstone(record.id);
   } catch (const Error& error) {
     if (error.get_kind() == ErrorKind::kUnavailable) throw;
     throw_refused("cannot submit the job: request_id={} has an unreadable outcome: {}; use a new request id",
                   quote_text(record.request_id), error.what());
   }
+  if (!is_removed) return;
+  throw_refused(
+      "cannot submit the job: request_id={} belongs to job_id={}, which has ended and was removed by `gc`; use a new "
+      "request id",
+      quote_text(record.request_id), record.id);
 }
 
 bool JobStore::probe_record(const std::string& job_id) { return store_.probe_object(kRecordPrefix + job_id); }
@@ -162,7 +166,7 @@ bool JobStore::submit_job(const JobRecord& record, const std::function<void()>& 
   std::optional<JobReservation> reservation;
   bool has_record = false;
   run_concurrently([&] { store_.check_readable(); }, [&] { reservation.emplace(store_, pool_id_, record.id); },
-                   [&] { check_outcome_is_readable(record); }, [&] { has_record = probe_record(record.id); });
+                   [&] { check_request_id_is_usable(record); }, [&] { has_record = probe_record(record.id); });
   if (has_record && repeat_submission(record)) return false;
   const std::string key = kRecordPrefix + record.id;
   const Bytes object = encode_object(encode_job_record(record));
@@ -194,7 +198,7 @@ bool JobStore::repeat_submission(const JobRecord& record) {
   // Far larger policies than the request's cannot equal them, and may not fit in memory.
   const auto stored = load_record(record.id, RecordContent::kComplete, estimate_record_memory(record));
   if (!stored) return false;
-  check_outcome_is_readable(record);
+  check_request_id_is_usable(record);
   check_same_request(record, *stored);
   complete_submission(*stored);
   return true;
@@ -370,6 +374,25 @@ std::shared_ptr<const Outcome> JobStore::find_own_outcome(const JobRecord& recor
 
 bool JobStore::has_outcome(const JobRecord& record) {
   return store_.probe_object(get_outcome_key(record.id, 0)) && load_outcome(record);
+}
+
+uint64_t JobStore::remove_outcome(const std::string& job_id, bool is_dry_run) {
+  const Bytes tombstone = encode_object(encode_outcome({.state = OutcomeState::kCancelled,
+                                                        .error = "`gc` has removed the job",
+                                                        .job_document = nlohmann::json::object(),
+                                                        .is_tombstone = true}),
+                                        3);
+  uint64_t size_bytes = 0;
+  for (size_t index = 0; const auto size = store_.get_size(get_outcome_key(job_id, index)); ++index) {
+    size_bytes += *size;
+    if (!is_dry_run) store_.put_encoded_object(get_outcome_key(job_id, index), tombstone, PutMode::kReplace);
+  }
+  return size_bytes;
+}
+
+bool JobStore::has_tombstone(const std::string& job_id) {
+  const auto outcome = store_.probe_object(get_outcome_key(job_id, 0)) ? load_outcome({.id = job_id}) : nullptr;
+  return outcome && outcome->is_tombstone;
 }
 
 std::vector<std::string> JobStore::list_jobs(size_t limit) {

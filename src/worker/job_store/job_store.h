@@ -25,6 +25,12 @@ class Store;
 struct IndexEntry;
 struct JobBatch;
 
+inline const std::string kOutcomePrefix = "outcomes/";
+inline const std::string kJobPrefix = "jobs/";
+
+// Returns the prefix of the markers "JOB_ID,SAVE_ID". A save stores one before it checks the objects of its bundle.
+std::string get_save_prefix();
+
 // Returns "jobs/<job_id>/", under which a job keeps its inventory pin, plans/, steps/ and crashes/.
 std::string get_job_prefix(const std::string& job_id);
 
@@ -87,6 +93,13 @@ class JobStore {
   // client.
   bool has_outcome(const JobRecord& record);
 
+  // Replaces the outcomes under `job_id`, which must have ended, with tombstones. Their keys stay occupied, so no
+  // release can store another outcome. Release 0.5 cannot read them, so it neither runs the job nor accepts its request
+  // id. Returns the size of the replaced objects, and with `is_dry_run` does nothing else.
+  uint64_t remove_outcome(const std::string& job_id, bool is_dry_run);
+
+  bool has_tombstone(const std::string& job_id);
+
   // Returns the ids of the `limit` jobs of all pools with the latest submission_time_ms, the latest first. Calls run
   // one at a time.
   std::vector<std::string> list_jobs(size_t limit);
@@ -145,7 +158,7 @@ class JobStore {
   bool is_entry_of(const IndexEntry& entry, const JobRecord& record);
   // Copies the stored record to `pool_id`'s index, unless another record has replaced it.
   void put_index_entry(const std::string& pool_id, const JobRecord& record);
-  void check_outcome_is_readable(const JobRecord& record);
+  void check_request_id_is_usable(const JobRecord& record);
   std::shared_ptr<const Outcome> read_outcome(const std::string& key);
   // Requires large_object_mutex_.
   std::shared_ptr<const Outcome> read_large_outcome(const std::string& key, uint64_t object_size);

@@ -92,8 +92,9 @@ class Worker {
   void start_serving() {
     transport_.start(options_.identity, {std::bind_front(&JobEngine::handle_frame, engine_.get()),
                                          std::bind_front(&JobEngine::handle_connection_failure, engine_.get())});
-    for (const auto add_routes : {add_job_routes, add_trace_routes, add_manifest_routes, add_inventory_routes,
-                                  add_prepared_routes, add_worker_routes, add_user_routes, add_metrics_route}) {
+    for (const auto add_routes :
+         {add_job_routes, add_trace_routes, add_manifest_routes, add_inventory_routes, add_prepared_routes,
+          add_worker_routes, add_user_routes, add_gc_route, add_metrics_route}) {
       add_routes(server_, *api_);
     }
     object_relay_.add_routes(server_);
