@@ -114,19 +114,19 @@ Bytes replace_rejected_logical_types(ByteView encoded) {
   const Bytes unknown_type = "\x0C\xFE\x7F\x00\x00"s;  // The union's member 8191.
   ThriftReader reader(encoded);
   Bytes result;
-  const char* copied_end = encoded.data();
+  const auto* copied_end = encoded.begin();
   for (uint64_t count = reader.read_struct_count(); count > 0; --count) {
-    const char* const element_begin = reader.get_remaining().data();
+    const auto* const element_begin = reader.get_remaining().begin();
     ByteView logical_type;
     const ThriftIntegers integers = reader.read_struct([&](ThriftField field) {
       if (field == kLogicalTypeField) logical_type = reader.read_encoded_value(field.type);
     });
     const bool is_leaf = integers.has_field(kPhysicalTypeId);
-    if (logical_type.empty() || (is_leaf && is_valid_leaf({element_begin, reader.get_remaining().data()}))) continue;
-    result.append(copied_end, logical_type.data()).append(is_leaf ? unknown_type : list_type);
-    copied_end = logical_type.data() + logical_type.size();
+    if (logical_type.empty() || (is_leaf && is_valid_leaf({element_begin, reader.get_remaining().begin()}))) continue;
+    result.append(copied_end, logical_type.begin()).append(is_leaf ? unknown_type : list_type);
+    copied_end = logical_type.end();
   }
-  return result.append(copied_end, encoded.data() + encoded.size());
+  return result.append(copied_end, encoded.end());
 }
 
 }  // namespace
