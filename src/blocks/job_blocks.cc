@@ -253,6 +253,8 @@ SharedBuffer JobBlocks::find_block(const BlockKey& key, BlockMemory memory) {
   return content;
 }
 
+void JobBlocks::record_read(uint64_t size_bytes) { implementation_->read_bytes += size_bytes; }
+
 bool JobBlocks::is_block_in_memory(const BlockKey& key) const {
   return implementation_->cache.find_object<const Buffer>(get_cache_key(key)) != nullptr;
 }

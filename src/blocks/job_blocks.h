@@ -72,6 +72,9 @@ class JobBlocks {
   // Returns the block, or null. Blocks while it is read, unless it was prefetched.
   [[nodiscard]] SharedBuffer find_block(const BlockKey& key, BlockMemory memory = BlockMemory::kKeep);
 
+  // Counts a read of a block that the caller has kept a reference to.
+  void record_read(uint64_t size_bytes);
+
   [[nodiscard]] bool is_block_in_memory(const BlockKey& key) const;
   // Returns whether a new block would go to the disk alone, and only for this job.
   [[nodiscard]] bool would_spill_block(uint64_t size_bytes) const;

@@ -20,6 +20,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+constexpr double kMaxTrackedCacheShare = 4;
+
 // Calls `function`, and adds its duration to `total_time`.
 template <typename Function>
 auto call_and_time(Clock::duration& total_time, Function function) {
@@ -88,6 +90,8 @@ BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
       is_caching_cheaper_(sample_.empty() && is_caching_cheaper(context)),
       may_bypass_disk_(is_caching_cheaper_ && may_be_disk_bound(context)),
       fits_in_memory_(estimate_cache_share(context) <= 1),
+      tracks_resident_blocks_(is_caching_cheaper_ && estimate_cache_share(context) <= kMaxTrackedCacheShare &&
+                              !is_small_input(context) && !is_preparation(context)),
       orders_(context),
       blocks_(context, orders_, is_small_input(context)),
       binners_(cache_, sample_.empty() ? choose_binner_cache_bytes(context) : 0) {}
@@ -167,6 +171,8 @@ const BlockColumn& BinSource::describe_column(const ManifestColumn& column) cons
   lock.unlock();
   const auto fine = fine_columns_.find(&column);
   BlockColumn description = blocks_.describe_column(fine != fine_columns_.end() ? *fine->second : column);
+  // The references take memory outside the cache, in proportion to the blocks.
+  if (tracks_resident_blocks_) description.resident_blocks = std::make_shared<ResidentBlocks>();
   lock.lock();
   return descriptions_.emplace(&column, std::move(description)).first->second;
 }

@@ -169,6 +169,7 @@ class BinSource {
   bool is_caching_cheaper_;
   bool may_bypass_disk_;
   bool fits_in_memory_;
+  bool tracks_resident_blocks_;
   PieceOrders orders_;
   BlockTable blocks_;
   mutable std::mutex descriptions_mutex_;

@@ -28,6 +28,14 @@ bool has_accepted_rules(const Block& block, uint64_t rules_checksum) {
   return checksum == rules_checksum || checksum == (rules_checksum | kPreparationBit);
 }
 
+SharedBuffer find_resident_block(const BlockColumn& column, RowRange rows, bool is_complete) {
+  return column.resident_blocks && is_complete ? column.resident_blocks->find_block(rows) : nullptr;
+}
+
+void set_resident_block(const BlockColumn& column, RowRange rows, bool is_complete, const SharedBuffer& content) {
+  if (column.resident_blocks && is_complete) column.resident_blocks->set_block(rows, content);
+}
+
 }  // namespace
 
 BlockTable::BlockTable(const JobContext& context, const PieceOrders& orders, bool is_small)
@@ -90,6 +98,7 @@ void BlockTable::erase_content(const BlockKey& key) const {
 
 std::optional<RowRange> BlockTable::find_block_rows(const Piece& piece, const BlockColumn& column,
                                                     bool is_complete) const {
+  if (find_resident_block(column, piece.rows, is_complete)) return piece.rows;
   if (!is_complete && context_.job->settings.filter.empty()) return std::nullopt;
   for (const RowRange rows : piece.block_rows) {
     if (contains_content(get_key(piece, rows, column, is_complete)) &&
@@ -102,9 +111,14 @@ std::optional<RowRange> BlockTable::find_block_rows(const Piece& piece, const Bl
 
 std::optional<PieceBlock> BlockTable::load_block(const Piece& piece, RowRange rows, const BlockColumn& column,
                                                  bool is_complete) const {
-  const BlockKey key = get_key(piece, rows, column, is_complete);
-  SharedBuffer content = find_content(key);
-  if (!content) return std::nullopt;
+  SharedBuffer content = find_resident_block(column, rows, is_complete);
+  if (content) {
+    context_.blocks->record_read(content->size());
+  } else {
+    content = find_content(get_key(piece, rows, column, is_complete));
+    if (!content) return std::nullopt;
+    set_resident_block(column, rows, is_complete, content);
+  }
   const Range block_rows{piece.rows.begin - rows.begin, piece.rows.end - rows.begin};
   PieceBlock found{Block(std::move(content), rows.size(), column.column->get_bin_count()), rows, RangeSet(block_rows)};
   if (!found.block.get_bins()) return found;
@@ -119,7 +133,8 @@ std::optional<PieceBlock> BlockTable::load_block(const Piece& piece, RowRange ro
     found.positions = order->find_positions(block_rows);
   }
   if (digest == expected_digest) return found;
-  erase_content(key);
+  set_resident_block(column, rows, is_complete, nullptr);
+  erase_content(get_key(piece, rows, column, is_complete));
   return std::nullopt;
 }
 
@@ -163,6 +178,7 @@ std::optional<PieceBlock> BlockTable::find_block(RowRange shard, const Piece& pi
 }
 
 bool BlockTable::needs_disk(const Piece& piece, const BlockColumn& column) const {
+  if (find_resident_block(column, piece.rows, /*is_complete=*/true)) return false;
   for (const bool is_complete : {true, false}) {
     if (const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete))
       return !context_.blocks->is_block_in_memory(get_key(piece, *rows, column, is_complete));
@@ -171,7 +187,10 @@ bool BlockTable::needs_disk(const Piece& piece, const BlockColumn& column) const
 }
 
 void BlockTable::prefetch_block(const Piece& piece, const BlockColumn& column) const {
-  if (context_.blocks->is_block_in_memory(get_key(piece, piece.rows, column, /*is_complete=*/true))) return;
+  if (find_resident_block(column, piece.rows, /*is_complete=*/true) ||
+      context_.blocks->is_block_in_memory(get_key(piece, piece.rows, column, /*is_complete=*/true))) {
+    return;
+  }
   for (const bool is_complete : {true, false}) {
     const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete);
     if (!rows) continue;
@@ -197,8 +216,11 @@ SharedBuffer BlockTable::insert_block(const Piece& piece, const BlockColumn& col
   if (const BlockKey key = get_key(piece, piece.rows, column, /*is_complete=*/false); contains_content(key))
     erase_content(key);
   const BlockKey key = get_key(piece, piece.rows, column, is_complete);
-  return is_small_ ? context_.cache->insert_buffer(get_memory_key(key), std::move(content), SpillPolicy::kNever)
-                   : context_.blocks->insert_block(key, std::move(content));
+  SharedBuffer kept = is_small_
+                          ? context_.cache->insert_buffer(get_memory_key(key), std::move(content), SpillPolicy::kNever)
+                          : context_.blocks->insert_block(key, std::move(content));
+  set_resident_block(column, piece.rows, is_complete, kept);
+  return kept;
 }
 
 void BlockTable::insert_order(const Piece& piece, const RowOrder* order) const {

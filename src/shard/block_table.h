@@ -10,6 +10,7 @@
 #include "model/manifest.h"
 #include "shard/block.h"
 #include "shard/piece_orders.h"
+#include "shard/resident_blocks.h"
 
 namespace exactsplit {
 
@@ -18,6 +19,7 @@ struct BlockColumn {
   const ManifestColumn* column = nullptr;
   std::string digest;  // Of the formats, the column's read rules and its edges.
   uint32_t group = 0;
+  std::shared_ptr<ResidentBlocks> resident_blocks;  // Of those without unverified rows. May be null.
 };
 
 // A block, and where it has the rows of a piece.
