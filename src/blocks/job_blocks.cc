@@ -109,9 +109,16 @@ struct JobBlocks::Implementation {
   SharedBuffer load_local_block(const BlockKey& key, BlockMemory memory) {
     if (SharedBuffer content = find_in_cache(key)) return content;
     SharedBuffer content = store != nullptr ? store->read_block(usage, key, cache) : nullptr;
-    // A temporary worker would not repay the page faults of a second copy in memory.
-    if (!content || (store->is_temporary() && store->is_block_buffered(key))) return content;
+    // A temporary worker repays the page faults of a second copy in memory only if its job makes further passes.
+    if (!content || (store->is_temporary() && store->is_block_buffered(key) && mark_block_read(key))) return content;
     return keep_block(key, content, memory);
+  }
+
+  // Returns whether this is the job's first call with `key`.
+  bool mark_block_read(const BlockKey& key) {
+    const uint64_t checksum = compute_checksum(get_cache_key(key).name);
+    const std::lock_guard lock(read_keys_mutex);
+    return read_key_checksums.insert(checksum).second;
   }
 
   bool can_keep_block(uint64_t size_bytes) {
@@ -156,6 +163,8 @@ struct JobBlocks::Implementation {
   BlockUsage usage;
   std::mutex new_keys_mutex;
   std::unordered_set<uint64_t> new_key_checksums;  // Of the blocks that a preparation has inserted in any step.
+  std::mutex read_keys_mutex;
+  std::unordered_set<uint64_t> read_key_checksums;
   std::mutex archive_mutex;
   std::shared_ptr<BlockArchive> archive;
   std::atomic<Clock::rep> waited_ticks = 0;
