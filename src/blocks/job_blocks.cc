@@ -341,6 +341,10 @@ bool JobBlocks::is_shared_with_later_workers() const {
   return implementation_->store != nullptr && implementation_->store->is_temporary();
 }
 
+bool JobBlocks::is_worker_temporary() const {
+  return implementation_->worker_store != nullptr && implementation_->worker_store->is_temporary();
+}
+
 BlockCounters JobBlocks::get_counters() const { return {implementation_->read_bytes, implementation_->written_bytes}; }
 
 }  // namespace exactsplit

@@ -116,6 +116,9 @@ class JobBlocks {
   // Returns whether later workers will read this one's blocks beside their own, so that a second copy has no use.
   [[nodiscard]] bool is_shared_with_later_workers() const;
 
+  // Returns whether this worker, like all members, is on its client's machine and exits with that.
+  [[nodiscard]] bool is_worker_temporary() const;
+
   [[nodiscard]] BlockCounters get_counters() const;
 
  private:

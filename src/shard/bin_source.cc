@@ -57,6 +57,11 @@ bool may_be_disk_bound(const JobContext& context) {
          !is_preparation(context);
 }
 
+// Returns 0 for a worker whose blocks also serve later jobs.
+uint32_t count_disk_threads(const JobContext& context) {
+  return context.blocks->is_worker_temporary() ? context.cluster.worker_count * context.cluster.thread_count : 0;
+}
+
 // Reading such an input again takes a few milliseconds, so its blocks do not go to disk unless a job prepares them.
 bool is_small_input(const JobContext& context) {
   constexpr double kMaxBinBytes = 4 << 20;
@@ -94,7 +99,8 @@ BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
                               !is_small_input(context) && !is_preparation(context)),
       orders_(context),
       blocks_(context, orders_, is_small_input(context)),
-      binners_(cache_, sample_.empty() ? choose_binner_cache_bytes(context) : 0) {}
+      binners_(cache_, sample_.empty() ? choose_binner_cache_bytes(context) : 0),
+      bypass_(count_disk_threads(context), estimate_cache_share(context)) {}
 
 BinSource::~BinSource() {
   if (!sample_.empty()) cache_.erase_entries_with_prefix({state_prefix_, CacheScope::kJob});
@@ -186,10 +192,21 @@ bool BinSource::should_keep_block(const Piece& piece, const BlockColumn& column,
 
 bool BinSource::should_bypass_disk(const ShardPieces& shard, const BlockColumn& column) const {
   if (!shard.was_read || !may_bypass_disk_ || blocks_.is_shared()) return false;
-  const std::string& name = column.column->name;
   return bypass_.should_bypass(
-      shard.shard, name, [&] { return blocks_.needs_disk(shard.pieces.back(), column); },
-      [&] { return !context_.dataset->is_remote() && !context_.dataset->needs_fetch({{name, shard.shard}}); });
+      shard.shard, column.column->name, [&] { return blocks_.needs_disk(shard.pieces.back(), column); },
+      [&] { return is_input_cached(shard.shard, *column.column); });
+}
+
+bool BinSource::record_input_read(RowRange shard, const ManifestColumn& column, DiskBypass::Seconds time) const {
+  if (!may_bypass_disk_ || blocks_.is_shared()) return false;
+  return bypass_.record_input_read(
+      shard, column.name, time,
+      [&] { return context_.blocks->would_spill_block(get_bin_column_size(shard.size(), column.get_bin_count())); },
+      [&] { return is_input_cached(shard, column); });
+}
+
+bool BinSource::is_input_cached(RowRange shard, const ManifestColumn& column) const {
+  return !context_.dataset->is_remote() && !context_.dataset->needs_fetch({{column.name, shard}});
 }
 
 std::vector<Range> BinSource::list_missing_runs(const ShardPieces& shard, const PieceFilter& is_missing) {
@@ -250,7 +267,7 @@ void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& colum
     input.read_categories(context_, column, rows, is_ignored);
   }
 
-  if (read.values == nullptr) bypass_.record_input_read(rows.size(), Clock::now() - start_time);
+  if (rows == shard.shard && read.record_time) read.record_time(Clock::now() - start_time);
   if (rows == shard.shard) shard.was_read = true;
 
   // Only now has the read checked the files' versions.
@@ -302,7 +319,7 @@ void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse 
   // Binning by coarse edges is faster, but yields no block for the other jobs.
   if (stored.column != &column && blocks_.is_shared())
     return read_column(shard, *stored.column, reuse, coarsen_output());
-  const bool is_bypassed = should_bypass_disk(*pieces, stored);
+  bool is_bypassed = should_bypass_disk(*pieces, stored);
   const auto is_kept = [&](const Piece& piece) {
     return !is_bypassed && stored.column == &column && should_keep_block(piece, stored, reuse);
   };
@@ -324,10 +341,12 @@ void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse 
                      [&](const Piece& piece, const RowOrder* order, Buffer content, bool is_complete) {
                        const PieceBlock block = call_and_time(block_time, [&] {
                          return adopt_block(piece, stored, order, std::move(content), is_complete,
-                                            !packs_input || is_kept(piece));
+                                            packs_input ? is_kept(piece) : !is_bypassed);
                        });
                        if (packs_input) pass_block(piece, block);
                      }};
+  if (!is_bypassed)
+    read.record_time = [&](DiskBypass::Seconds time) { is_bypassed = record_input_read(shard, column, time); };
   while (read.indices.end < pieces->pieces.size()) {
     read.indices = {read.indices.end, read.indices.end + 1};
     const Piece& piece = pieces->pieces[read.indices.begin];

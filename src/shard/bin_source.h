@@ -142,6 +142,9 @@ class BinSource {
   [[nodiscard]] bool contains_blocks(const ShardPieces& shard, const BlockColumn& column) const;
   [[nodiscard]] bool should_keep_block(const Piece& piece, const BlockColumn& column, Reuse reuse) const;
   [[nodiscard]] bool should_bypass_disk(const ShardPieces& shard, const BlockColumn& column) const;
+  // Returns whether the blocks that took `time` to build are to be discarded.
+  [[nodiscard]] bool record_input_read(RowRange shard, const ManifestColumn& column, DiskBypass::Seconds time) const;
+  [[nodiscard]] bool is_input_cached(RowRange shard, const ManifestColumn& column) const;
   // Returns the block of `piece` with `content`, and keeps it if `is_kept`.
   [[nodiscard]] PieceBlock adopt_block(const Piece& piece, const BlockColumn& column, const RowOrder* order,
                                        Buffer content, bool is_complete, bool is_kept) const;
@@ -156,6 +159,8 @@ class BinSource {
     PieceFilter needs_block;
     BlockConsumer consume_block;
     const NumericBatch* values = nullptr;
+    // Takes the time of a read of the whole shard, before any block is consumed. May be empty.
+    std::function<void(DiskBypass::Seconds)> record_time;
   };
   void read_input(const ShardPieces& shard, const ManifestColumn& column, const InputRead& read,
                   const BinOutput& output) const;

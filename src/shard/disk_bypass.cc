@@ -9,6 +9,10 @@ namespace {
 // shorten. A bypass uses only the second of the credit, because it also shortens the other columns' waits.
 constexpr double kToleratedWaitShare = 0.25;
 constexpr double kChargedShare = 0.5;
+// What a disk of 2.5 GB/s takes for one bin.
+constexpr DiskBypass::Seconds kTypicalDiskTime{0.5e-9};
+// The share of the memory cache that blocks can use.
+constexpr double kBlockCacheShare = 0.8;
 
 }  // namespace
 
@@ -38,10 +42,25 @@ void DiskBypass::finish_read(RowRange shard, const std::string& column_name, Sec
       std::clamp(credit_ + block_time - kToleratedWaitShare * estimate_input_time(shard), -kIgnoredWait, kIgnoredWait);
 }
 
-void DiskBypass::record_input_read(uint64_t row_count, Seconds time) {
+bool DiskBypass::record_input_read(RowRange shard, const std::string& column_name, Seconds time,
+                                   const std::function<bool()>& uses_disk,
+                                   const std::function<bool()>& is_input_cached) {
+  const auto row_count = static_cast<double>(shard.size());
+  const bool is_cheap = time < kTypicalDiskTime * disk_thread_count_ * row_count && is_input_cached();
+  const bool is_spilled = is_cheap && uses_disk();
   const std::lock_guard lock(mutex_);
-  input_row_count_ += static_cast<double>(row_count);
-  input_time_ += time;
+  if (!is_cheap) {
+    input_row_count_ += row_count;
+    input_time_ += time;
+    return false;
+  }
+  cheap_row_count_ += row_count;
+  // Memory for this column would make an expensive one spill.
+  const bool is_memory_needed =
+      cache_share_ * input_row_count_ / (input_row_count_ + cheap_row_count_) >= kBlockCacheShare;
+  if (!is_spilled && !is_memory_needed) return false;
+  decisions_[{shard, column_name}] = true;
+  return true;
 }
 
 }  // namespace exactsplit

@@ -19,6 +19,11 @@ struct Storage {
   bool is_input_cached = true;
 };
 
+bool record_read(DiskBypass& bypass, const std::string& name, Seconds time, const Storage& storage = {}) {
+  return bypass.record_input_read(
+      kShard, name, time, [&] { return storage.uses_disk; }, [&] { return storage.is_input_cached; });
+}
+
 // Reads each column once, and returns the number that bypass the disk.
 int run_pass(DiskBypass& bypass, const Storage& storage) {
   int bypass_count = 0;
@@ -26,7 +31,6 @@ int run_pass(DiskBypass& bypass, const Storage& storage) {
     const std::string name = std::to_string(index);
     const bool is_bypassed =
         bypass.should_bypass(kShard, name, [&] { return storage.uses_disk; }, [&] { return storage.is_input_cached; });
-    if (is_bypassed) bypass.record_input_read(kShard.size(), kInputTime);
     bypass.finish_read(kShard, name, is_bypassed ? Seconds() : storage.block_time);
     bypass_count += is_bypassed ? 1 : 0;
   }
@@ -44,7 +48,7 @@ TEST(DiskBypassTest, BypassesSlowDiskAndKeepsItsDecisions) {
 TEST(DiskBypassTest, UsesDiskWhoseWaitsAreShortOrInputIsSlow) {
   DiskBypass bypass;
   for (int pass = 0; pass < 20; ++pass) EXPECT_EQ(run_pass(bypass, {.block_time = kInputTime / 10}), 0);
-  bypass.record_input_read(kShard.size(), 100 * kInputTime);
+  EXPECT_FALSE(record_read(bypass, "slow", 100 * kInputTime));
   EXPECT_EQ(run_pass(bypass, {.block_time = 3 * kInputTime}), 0);
 }
 
@@ -61,6 +65,33 @@ TEST(DiskBypassTest, ReadsBlocksThatItHasAllowedToBePrefetched) {
   run_pass(bypass, {.block_time = Seconds(10), .is_input_cached = false});
   EXPECT_FALSE(bypass.should_bypass(kShard, "prefetched", is_true, is_true));
   EXPECT_TRUE(bypass.should_bypass(kShard, "other", is_true, is_true));
+}
+
+TEST(DiskBypassTest, DiscardsBlocksThatDecodeFasterThanSharedDiskBeforeAnyWait) {
+  DiskBypass bypass(/*disk_thread_count=*/16, /*cache_share=*/0.9);
+  const auto is_false = [] { return false; };
+  EXPECT_TRUE(record_read(bypass, "cheap", kInputTime));
+  EXPECT_TRUE(bypass.should_bypass(kShard, "cheap", is_false, is_false));
+  EXPECT_FALSE(record_read(bypass, "in_memory", kInputTime, {.uses_disk = false}));
+  EXPECT_FALSE(record_read(bypass, "uncached", kInputTime, {.is_input_cached = false}));
+  EXPECT_FALSE(record_read(bypass, "expensive", 3 * kInputTime));
+  EXPECT_FALSE(bypass.should_bypass(kShard, "expensive", is_false, is_false));
+}
+
+TEST(DiskBypassTest, SpillsCheapColumnsIfFewThreadsShareDisk) {
+  for (const uint32_t thread_count : {0, 2}) {
+    DiskBypass bypass(thread_count, /*cache_share=*/2);
+    EXPECT_FALSE(record_read(bypass, "cheap", kInputTime));
+  }
+}
+
+TEST(DiskBypassTest, LeavesMemoryToExpensiveColumnsOnlyIfTheyFillIt) {
+  for (const int expensive_count : {2, 20}) {
+    DiskBypass bypass(/*disk_thread_count=*/16, /*cache_share=*/2);
+    for (int index = 0; index < 20; ++index) record_read(bypass, "cheap", kInputTime);
+    for (int index = 0; index < expensive_count; ++index) record_read(bypass, "expensive", 3 * kInputTime);
+    EXPECT_EQ(record_read(bypass, "last", kInputTime, {.uses_disk = false}), expensive_count == 20);
+  }
 }
 
 }  // namespace
