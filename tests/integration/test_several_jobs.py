@@ -78,3 +78,12 @@ def test_client_returns_result_or_error_of_each_job(cluster, job_paths):
     assert client.get_status(last.job_id).request_id == "several-python/2"
     with pytest.raises(RefusedError, match="expected a list of jobs"):
         client.run_jobs(job_paths[0])
+
+
+def test_runs_more_jobs_than_it_keeps_submitted(job_paths, tmp_path):
+    paths = [job_paths[2].with_name(f"copy{index}.json") for index in range(70)]
+    for path in paths:
+        path.write_bytes(job_paths[2].read_bytes())
+    process = run_command("run", *paths, "--output-directory", tmp_path / "results", "--store", tmp_path / "store")
+    _, states, job_ids, digests = zip(*parse_outcomes(process), strict=True)
+    assert (set(states), len(set(job_ids)), len(set(digests))) == ({"succeeded"}, 70, 1)

@@ -13,6 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A pool accepts 256 unfinished jobs, which other users need too.
+constexpr ptrdiff_t kMaxSubmittedJobCount = 64;
+
 struct NamedJob {
   fs::path path;
   std::string name;
@@ -100,13 +103,15 @@ void run_job_set(const ClusterOptions& cluster, const JobRequest& request, const
     // Throws if the whole cluster is unavailable, so that the other jobs do not each wait for the timeout.
     if (job.error && job.error->get_kind() == ErrorKind::kUnavailable) client.send_request({.path = "/v1/workers"});
   };
-  for (NamedJob& job : jobs) {
+  const auto submit = [&](NamedJob& job) {
     try_requests(job, [&] {
       job.id = submit_job(client, job.request).at("id");
       if (!cluster.addresses.empty()) fmt::println(stderr, "job {} submitted from {:?}", job.id, job.path.string());
     });
-  }
+  };
+  auto next_job = jobs.begin();
   for (NamedJob& job : jobs) {
+    while (next_job != jobs.end() && &*next_job - &job < kMaxSubmittedJobCount) submit(*next_job++);
     std::string digest;
     try_requests(job, [&] {
       const nlohmann::json status = wait_for_job(client, job.id);
