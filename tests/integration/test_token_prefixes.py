@@ -98,12 +98,13 @@ def test_denies_link_that_leaves_prefixes(user, root, scheme, link_name, target)
         assert "secret" not in message and "hidden_name" not in message
 
 
-def test_follows_link_within_prefixes_and_prefix_that_is_link(deployment, worker, user, root):
+def test_follows_link_only_if_its_target_is_within_prefixes(deployment, worker, user, root):
     expected = worker.run_job(create_path_job(root / "team/data"))
     (root / "team/alias").symlink_to("data")
     assert user.run_job(create_path_job(root / "team/alias")) == expected
     (root / "mount").symlink_to(root / "team")
-    linked_user = create_user(deployment, worker, "bob", "analyst", [root / "mount"])
+    assert_denied(create_user(deployment, worker, "bob", "analyst", [root / "mount"]), root / "mount/data")
+    linked_user = create_user(deployment, worker, "bob", "analyst", [root / "mount", root / "team"])
     assert linked_user.run_job(create_path_job(root / "mount/data")) == expected
 
 

@@ -123,12 +123,13 @@ bool PathScope::contains_uri(const std::string& uri, std::span<const std::string
 
 bool PathScope::contains_location(const std::string& location, std::span<const std::string> prefixes) const {
   if (!location.starts_with('/')) return false;
-  return is_within_prefixes(location, prefixes) || std::ranges::any_of(prefixes, [&](const std::string& prefix) {
-           if (!is_on_file_system(prefix) || (is_local_uri(prefix) && data_directory_.empty())) return false;
-           const auto directory =
-               find_normal_form(resolve_links(fs::absolute(resolve_file_path(prefix, data_directory_))));
-           return directory && is_within_prefixes(location, {&*directory, 1});
-         });
+  if (is_within_prefixes(location, prefixes)) return true;
+  if (data_directory_.empty()) return false;
+  // Links in a prefix are not followed, or else one prefix within another could reach files outside that.
+  const auto root = find_normal_form(resolve_links(fs::absolute(data_directory_)));
+  const auto path = find_normal_form(location);
+  return root && path && path->starts_with(*root) &&
+         is_within_prefixes(std::string(kLocalScheme) + path->substr(root->size()), prefixes);
 }
 
 }  // namespace exactsplit
