@@ -38,8 +38,15 @@ and the early pin of a table, which copies only part of the record.
 
 The token had been used in the last 5 s. Otherwise its request first waits for a listing, and a cited manifest or inventory costs a lookup.
 
+## What an independent test found
+
+- Hiding other users' jobs also hid them from the checks of a policy. An edited threshold passed, and so did `diff --require-improvement` on the training files.
+  A check now uses the whole store without naming the job, or refuses if the client would need the hidden inventory. Whoever has a policy can so learn that this store computed it.
+- A prefix that was a link lay within another prefix as text, and outside it on disk. Links in prefixes are no longer followed, so the comparison as text is right.
+
 ## Left open
 
+- A relative path with `..` is denied, even if it stays within the prefixes.
 - The output is checked by its path before each write, not through a descriptor. A user who can create links there can race that.
 - A job that routes rows through a policy reads that policy's manifest to recognize respelled intervals, whoever owns it. It needs the
   exact bytes of a computed policy, and shows only in a refusal.

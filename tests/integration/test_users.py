@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import time
+from pathlib import Path
 
 import exactsplit
 import pytest
@@ -111,7 +112,11 @@ def test_objects_of_other_user_look_absent(add_user, job, alice, outcome, role, 
     (entry,) = index_directory.glob(f"*/*,{outcome['id']}")
     query = f"digest={outcome['result_digest']}&counts_digest={entry.parent.name[7:]}"
     policy_path = f"/v1/policies?{query}&manifest={outcome['details']['manifest']}"
-    assert user.request_document(policy_path) == {"results": [], "has_manifest": False}
+    evidence = user.request_document(policy_path)
+    assert not evidence["has_manifest"]
+    assert {(result["result_digest"], result["job_id"]) for result in evidence["results"]} == {
+        (outcome["result_digest"], "")
+    }
     assert alice.request_document(policy_path)["has_manifest"]
     assert outcome["id"] in [result["job_id"] for result in alice.request_document(policy_path)["results"]]
 
@@ -322,3 +327,20 @@ def test_rotation_keeps_running_job_and_tokens_and_rejects_old_secrets(tmp_path)
         assert user.request_document(job_path)["state"] == "running"
         old_headers = {"Authorization": "Bearer " + json.loads(old_path.read_text().splitlines()[0])["token"]}
         assert workers[0].send_request("GET", "/v1/jobs", headers=old_headers).status == 401
+
+
+def test_checks_of_policy_do_not_pass_for_token_that_sees_less(add_user, alice, job, outcome, tmp_path):
+    other = add_user("dave")
+    policy = json.loads(alice.send_request("GET", f"/v1/jobs/{outcome['id']}/result").body)
+    paths = {name: tmp_path / f"{name}.json" for name in ("old", "new", "edited")}
+    paths["old"].write_bytes(alice.run_job(job | {"tree": {"max_depth": 0}}))
+    paths["new"].write_text(json.dumps(policy))
+    training_file = min(Path(job["input"]["paths"][0]).iterdir())
+    process = other.run_command("diff", paths["old"], paths["new"], training_file, "--require-improvement", exit_code=2)
+    assert "only the training job's user or an admin" in process.stderr
+
+    policy["nodes"][0]["split"]["threshold"] = "0.1234567"
+    paths["edited"].write_text(json.dumps(policy))
+    process = other.run_command("evaluate", paths["edited"], training_file, exit_code=2)
+    assert "another user's job" in process.stderr
+    assert outcome["id"] not in process.stderr

@@ -47,7 +47,7 @@ std::vector<Json> list_jobs_of_policy(ClusterClient& client, const Policy& polic
     std::set<std::string> listed_ids;
     for (const Json& status : statuses) listed_ids.insert(status.at("id").get<std::string>());
     for (const PolicyEntry& entry : fetch_store_evidence(client, policy, digest).entries) {
-      if (entry.digest != digest || listed_ids.contains(entry.job_id)) continue;
+      if (entry.digest != digest || entry.job_id.empty() || listed_ids.contains(entry.job_id)) continue;
       try {
         statuses.push_back(client.request_json({.path = get_job_path(entry.job_id)}));
       } catch (const Error& error) {
@@ -60,6 +60,12 @@ std::vector<Json> list_jobs_of_policy(ClusterClient& client, const Policy& polic
   std::ranges::stable_sort(statuses, std::greater(),
                            [](const Json& status) { return status.at("submission_time_ms").get<int64_t>(); });
   return statuses;
+}
+
+bool has_hidden_training_job(ClusterClient& client, const Policy& policy) {
+  const std::string digest = compute_sha256(encode_policy(policy));
+  return std::ranges::any_of(fetch_store_evidence(client, policy, digest).entries,
+                             [&](const PolicyEntry& entry) { return entry.digest == digest && entry.job_id.empty(); });
 }
 
 // `verify` cites an inventory and names its reader version, which few other jobs do. Up to release 0.4.1, nothing else
@@ -145,7 +151,7 @@ std::string compare_training_files(ClusterClient& client, const Json& status, co
   std::set<std::string> inventory_digests;
   for (const Json& training_status : list_jobs_of_policy(client, policy, kRecentJobCount))
     inventory_digests.insert(fetch_inventory_digest(client, training_status));
-  std::string overlap = "unknown";
+  std::string overlap = has_hidden_training_job(client, policy) ? "hidden_files" : "unknown";
   if (inventory_digests.empty()) return overlap;
   const Json inventory = fetch_inventory(client, fetch_inventory_digest(client, status));
   const std::set<Json> files = list_file_identities(inventory, /*is_training_input=*/false);

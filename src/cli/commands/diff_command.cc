@@ -20,7 +20,8 @@ struct DiffOptions : RoutingOptions {
 
 bool may_have_training_rows(const nlohmann::json& result) {
   const nlohmann::json& overlap = result.at("training_overlap");
-  return overlap == "identical_counts" || overlap == "shared_files" || overlap == "replaced_files";
+  return overlap == "identical_counts" || overlap == "shared_files" || overlap == "replaced_files" ||
+         overlap == "hidden_files";
 }
 
 nlohmann::json compare_values(const DiffOptions& options, JobRequest request, const Policy& old_policy,
@@ -46,6 +47,10 @@ nlohmann::json compare_values(const DiffOptions& options, JobRequest request, co
 }
 
 void require_improvement(const nlohmann::json& result) {
+  if (result.at("training_overlap") == "hidden_files") {
+    throw_refused("cannot test for an improvement: for the new policy, the rows {}; use one of their tokens",
+                  describe_training_overlap("hidden_files"));
+  }
   if (may_have_training_rows(result)) {
     throw_refused(
         "cannot test for an improvement: for the new policy, the rows {}; select a holdout with --filter, or pass a "

@@ -178,6 +178,10 @@ void check_policy_origin(const Policy& policy, std::span<const PolicyEntry> entr
   if (std::ranges::count(entries, digest, &PolicyEntry::digest) > 0) return;
   if (const auto manifest = find_manifest()) check_policy_edges(policy, *manifest);
   if (entries.empty()) return;
+  if (entries.front().job_id.empty()) {
+    throw_edited("digest=" + digest,
+                 "a split or threshold differs from the policy that another user's job computed with the same counts");
+  }
   throw_edited("digest=" + digest,
                fmt::format("a split or threshold differs from the policy that job {} computed with the same counts; "
                            "`exactsplit result {}` prints that",

@@ -115,20 +115,26 @@ bool has_manifest(ApiContext& context, const HttpRequest& request, const std::st
          get_content_object_size(context.services.store, get_manifest_key(digest)).has_value();
 }
 
-std::vector<PolicyEntry> find_policy_entries(ApiContext& context, const HttpRequest& request,
-                                             const PolicyQuery& query) {
+std::vector<PolicyEntry> find_policy_entries(ApiContext& context, const PolicyQuery& query) {
   PolicyListing listing = list_policy_entries(context.services.store, query.counts_digest);
-  if (!may_read_all(request)) {
-    // No token owns a job of an earlier release, so there is nothing to search.
-    std::erase_if(listing.entries,
-                  [&](const PolicyEntry& entry) { return !may_read_job(context, request, entry.job_id); });
-    return std::move(listing.entries);
-  }
   if (std::ranges::count(listing.entries, query.digest, &PolicyEntry::digest) > 0) return std::move(listing.entries);
   // Other entries cause a refusal, for which the marker is insufficient: an earlier release may have run a job since.
   if (listing.entries.empty() && listing.has_search_marker) return {};
   run_shared_search(context, query);
   return list_policy_entries(context.services.store, query.counts_digest).entries;
+}
+
+// A check must not pass because its token sees less. The request has the policy's counts, so an entry reveals only
+// that some job computed them. Its job id is empty unless the request may read that job.
+std::vector<PolicyEntry> find_redacted_entries(ApiContext& context, const HttpRequest& request,
+                                               const PolicyQuery& query) {
+  std::vector<PolicyEntry> entries = find_policy_entries(context, query);
+  for (PolicyEntry& entry : entries) {
+    if (may_read_job(context, request, entry.job_id)) continue;
+    entry.job_id.clear();
+    if (entry.digest != query.digest) entry.digest.clear();
+  }
+  return entries;
 }
 
 HttpResponse get_policy_entries(ApiContext& context, const HttpRequest& request) {
@@ -140,7 +146,7 @@ HttpResponse get_policy_entries(ApiContext& context, const HttpRequest& request)
   };
   const PolicyQuery query{get_query_digest("digest"), get_query_digest("counts_digest"), get_query_digest("manifest")};
   nlohmann::json results = nlohmann::json::array();
-  for (const PolicyEntry& entry : find_policy_entries(context, request, query))
+  for (const PolicyEntry& entry : find_redacted_entries(context, request, query))
     results.push_back({{"result_digest", entry.digest}, {"job_id", entry.job_id}});
   return create_json_response(
       {{"results", results}, {"has_manifest", has_manifest(context, request, query.manifest_digest)}});
@@ -155,7 +161,7 @@ void check_submitted_policies(ApiContext& context, const HttpRequest& request, c
     const Policy policy = parse_policy(parameters.at(key).dump());
     check_policy_counts(policy);
     const PolicyQuery query{compute_sha256(encode_policy(policy)), compute_counts_digest(policy), policy.manifest};
-    check_policy_origin(policy, find_policy_entries(context, request, query), [&] {
+    check_policy_origin(policy, find_redacted_entries(context, request, query), [&] {
       return has_manifest(context, request, policy.manifest) ? memory.load_manifest(policy.manifest) : nullptr;
     });
   }

@@ -10,8 +10,8 @@ struct ApiContext;
 struct HttpRequest;
 
 // Throws kRefused if a policy in a job's validated `parameters` contradicts its counts, or the store's result with
-// those counts, or its manifest in the store. Only objects that `request` may read count. Jobs that are already stored
-// are not checked again.
+// those counts, or its manifest in the store. The manifest counts only if `request` may read it. Jobs that are already
+// stored are not checked again.
 void check_submitted_policies(ApiContext& context, const HttpRequest& request, const nlohmann::json& parameters,
                               SubmissionMemory& memory);
 
