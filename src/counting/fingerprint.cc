@@ -126,7 +126,11 @@ Fingerprint hash_state(uint64_t state) {
   return {.low = mix_bits(state), .high = mix_bits(state + kHighIncrement)};
 }
 
-uint32_t compute_group(uint32_t class_index, uint32_t stratum_index) { return 128 * stratum_index + class_index; }
+constexpr uint32_t kGroupsPerStratum = 128;
+
+uint32_t compute_group(uint32_t class_index, uint32_t stratum_index) {
+  return kGroupsPerStratum * stratum_index + class_index;
+}
 
 }  // namespace
 
@@ -156,6 +160,27 @@ Fingerprint finish_fingerprint(std::span<const uint64_t> row_sums, std::span<con
 
 uint16_t compute_anchor(uint64_t row_sum, uint32_t class_index, uint32_t stratum_index) {
   return 1 + (static_cast<uint32_t>(mix_bits(row_sum) >> 48) + compute_group(class_index, stratum_index)) % UINT16_MAX;
+}
+
+// Anchors are 1 to 65535, so a carry adds 1 and a borrow subtracts 1.
+bool convert_from_base_anchors(std::span<uint16_t> anchors, const uint8_t* classes, const uint8_t* strata) {
+  uint16_t unknown_mask = 0;
+  for (size_t row = 0; row < anchors.size(); ++row) {
+    const uint16_t mask = classes[row] < kGroupsPerStratum ? UINT16_MAX : 0;
+    const auto group = static_cast<uint16_t>(compute_group(classes[row], strata[row]));
+    const auto sum = static_cast<uint16_t>(anchors[row] + group);
+    unknown_mask |= anchors[row] == kFilteredAnchor ? mask : 0;
+    anchors[row] = (sum + (sum < group ? 1 : 0)) & mask;
+  }
+  return unknown_mask == 0;
+}
+
+void convert_to_base_anchors(std::span<uint16_t> anchors, const uint8_t* classes, const uint8_t* strata) {
+  for (size_t row = 0; row < anchors.size(); ++row) {
+    const uint16_t mask = classes[row] < kGroupsPerStratum ? UINT16_MAX : 0;
+    const auto group = static_cast<uint16_t>(compute_group(classes[row], strata[row]));
+    anchors[row] = (anchors[row] - group - (anchors[row] <= group ? 1 : 0)) & mask;
+  }
 }
 
 uint64_t sum_cell_hashes(std::span<const uint16_t> bins, const uint16_t* anchors) {

@@ -52,6 +52,13 @@ inline constexpr uint16_t kFilteredAnchor = 0;
 // Returns the anchor of a counted row, whose `row_sum` covers the anchor columns.
 uint16_t compute_anchor(uint64_t row_sum, uint32_t class_index, uint32_t stratum_index);
 
+// A row's base anchor is the one that it would have in group 0, so it depends on neither the label nor the filter.
+// These convert `anchors` in place, and set those of the rows whose class is not below 128 to kFilteredAnchor. The
+// first returns false if another row has that as its base anchor.
+[[nodiscard]] bool convert_from_base_anchors(std::span<uint16_t> anchors, const uint8_t* classes,
+                                             const uint8_t* strata);
+void convert_to_base_anchors(std::span<uint16_t> anchors, const uint8_t* classes, const uint8_t* strata);
+
 // Returns the column sum of the rows with `bins` and as many `anchors`. Sums of disjoint rows add up, modulo 2^64.
 uint64_t sum_cell_hashes(std::span<const uint16_t> bins, const uint16_t* anchors);
 

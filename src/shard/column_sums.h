@@ -7,19 +7,14 @@
 #include <string>
 #include <vector>
 
+#include "shard/anchor_source.h"
 #include "shard/bin_source.h"
 #include "shard/known_sums.h"
-#include "shard/shared_row_array.h"
 
 namespace exactsplit {
 
-// Returns those of a job's `columns`, which are in name order, whose bins determine a row's anchor
-// (docs/fingerprint.md).
-std::vector<const ManifestColumn*> select_anchor_columns(ColumnSpan columns);
-
-// Computes the column sums of fingerprint version 2 over shards. A sum needs only its column and the shard's anchors,
-// which the shard's member builds from the classes and the anchor columns. The cache keeps the anchors while this
-// object exists, and its destructor stores the sums for later jobs. Create and destroy it only between steps. Methods
+// Computes the column sums of fingerprint version 2 over shards. A sum needs only its column and the shard's anchors.
+// The destructor stores the sums for later jobs. Create and destroy it only between steps. Methods
 // throw as Dataset's reads do, and StepCancelledError. Thread-safe.
 class ColumnSums {
  public:
@@ -49,20 +44,14 @@ class ColumnSums {
   [[nodiscard]] ColumnReads list_reads(RowRange shard, ColumnSpan columns) const;
 
  private:
-  class Anchors;
-
   [[nodiscard]] std::shared_ptr<KnownSums> get_known_sums(RowRange shard) const;
-  [[nodiscard]] std::shared_ptr<const uint16_t> build_anchors(RowRange shard) const;
-  [[nodiscard]] Bytes encode_anchors(RowRange shard) const;
-  [[nodiscard]] std::shared_ptr<const uint16_t> get_anchors(RowRange shard) const;
 
   const BinSource& source_;
   JobCache& cache_;
   std::vector<const ManifestColumn*> columns_;
-  std::vector<const ManifestColumn*> anchor_columns_;
+  AnchorSource anchors_;
   std::string digest_;
   std::vector<uint64_t> column_keys_;
-  mutable SharedRowArray shared_anchors_;
   mutable std::mutex mutex_;
   mutable std::set<RowRange> summed_shards_;
 };

@@ -136,11 +136,7 @@ ShardRouter::ShardRouter(const BinSource& source, TreePointer tree)
       cache_(*source.get_context().cache),
       exchange_(get_exchange(source.get_context())),
       tree_(std::move(tree)),
-      classes_(source, "class_planes",
-               [&source](RowRange shard) {
-                 return encode_class_planes(*source.get_classes(shard),
-                                            source.has_strata() ? source.list_strata(shard) : std::vector<uint8_t>());
-               }),
+      classes_(create_class_array(source)),
       paths_method_{fmt::format("{}{:x}", source.get_state_prefix("paths").name, tree_.get_digest()),
                     RequestLevel::kNested},
       split_method_{fmt::format("{}{:x}", source.get_state_prefix("split").name, tree_.get_digest())},

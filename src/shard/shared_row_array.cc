@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "shard/class_planes.h"
+
 namespace exactsplit {
 
 SharedRowArray::SharedRowArray(const BinSource& source, std::string type, Encoder encode)
@@ -40,6 +42,13 @@ std::shared_ptr<const Bytes> SharedRowArray::get_array(RowRange shard) {
   const std::scoped_lock lock(mutex_);
   replies_.erase(shard);
   return array;
+}
+
+SharedRowArray create_class_array(const BinSource& source) {
+  return {source, "class_planes", [&source](RowRange shard) {
+            return encode_class_planes(*source.get_classes(shard),
+                                       source.has_strata() ? source.list_strata(shard) : std::vector<uint8_t>());
+          }};
 }
 
 }  // namespace exactsplit

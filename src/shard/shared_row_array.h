@@ -42,4 +42,7 @@ class SharedRowArray {
   std::shared_ptr<void> registration_;
 };
 
+// Returns the array of the rows' classes and strata, for ClassPlanes. All such arrays of `source` share their data.
+SharedRowArray create_class_array(const BinSource& source);
+
 }  // namespace exactsplit

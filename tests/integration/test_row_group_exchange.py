@@ -105,3 +105,24 @@ def test_prepare_moves_blocks_and_stores_the_sums_that_spare_a_search_the_anchor
     assert report["bytes_sent"] < 2 * ROW_COUNT  # Anchors take 2 bytes for each row and holder.
     other_policy, other_details, _ = run_job(workers[0], job, 1)
     assert (other_policy, other_details["data_fingerprint"]) == (policy, details["data_fingerprint"])
+
+
+def test_stored_anchors_serve_other_labels_filters_and_strata(start_workers, job_path):
+    workers = start_workers()
+    job = create_local_job(workers[0], job_path, {"tree": {"max_depth": 1}})
+    job = cite_manifest(job, run_job(workers[0], job, 1)[1])
+    filtered_job = job | {"input": job["input"] | VARIANTS["filter"]["input"]}
+    run_job(workers[0], filtered_job, WORKER_COUNT, kind="prepare")
+    assert [worker.stop_process() for worker in workers] == [0] * WORKER_COUNT
+    workers = start_workers()
+    other_filter = [{"column": "risk_score", "op": "<", "value": 700}]
+    for other_job, lacks_anchors in [
+        (filtered_job | {"label": job["label"] | {"positive": 0, "negative": 1}}, False),
+        (job | {"input": job["input"] | {"filter": other_filter}}, True),
+        (job, False),
+        (job | {"treatment": job["treatment"] | VARIANTS["strata"]["treatment"]}, False),
+    ]:
+        policy, details, report = run_job(workers[0], other_job, WORKER_COUNT)
+        assert (report["bytes_sent"] > 2 * ROW_COUNT * (WORKER_COUNT - 1)) == lacks_anchors
+        other_policy, other_details, _ = run_job(workers[0], other_job, 1, reuse_histograms=False)
+        assert (other_policy, other_details["data_fingerprint"]) == (policy, details["data_fingerprint"])

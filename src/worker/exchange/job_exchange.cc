@@ -142,7 +142,7 @@ void JobExchange::begin_step(uint64_t generation, const StepIdentity& step, Memb
 }
 
 std::shared_ptr<void> JobExchange::register_handler(const ExchangeMethod& method, const Handler& handler) {
-  server_.add_handler(method, [this, handler](RowRange shard, ByteView argument) -> std::optional<Bytes> {
+  return server_.register_handler(method, [this, handler](RowRange shard, ByteView argument) -> std::optional<Bytes> {
     try {
       return handler(shard, argument);
     } catch (const Error& error) {
@@ -151,7 +151,6 @@ std::shared_ptr<void> JobExchange::register_handler(const ExchangeMethod& method
       throw;
     }
   });
-  return {this, [name = method.name](JobExchange* exchange) { exchange->server_.remove_handler(name); }};
 }
 
 bool JobExchange::is_remote(const RequestTarget& target) const {

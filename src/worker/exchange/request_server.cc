@@ -74,15 +74,13 @@ RequestServer::~RequestServer() {
   }
 }
 
-void RequestServer::add_handler(const ExchangeMethod& method, const MemberExchange::Handler& handler) {
+std::shared_ptr<void> RequestServer::register_handler(const ExchangeMethod& method,
+                                                      const MemberExchange::Handler& handler) {
   const std::scoped_lock lock(mutex_);
-  if (!methods_.try_emplace(method.name, method, handler).second)
-    throw_internal("cannot register method_name={:?}: it already has a handler", method.name);
-}
-
-void RequestServer::remove_handler(const std::string& method_name) {
-  const std::scoped_lock lock(mutex_);
-  methods_.erase(method_name);
+  return {this, [entry = methods_.emplace(method.name, Method{method, handler})](RequestServer* server) {
+            const std::scoped_lock removal_lock(server->mutex_);
+            server->methods_.erase(entry);
+          }};
 }
 
 void RequestServer::begin_step(const StepIdentity& step) {
@@ -155,7 +153,7 @@ void RequestServer::serve_requests(RequestLevel level_id) {
       continue;
     }
     level.running_requests.splice(level.running_requests.end(), level.waiting_requests, request);
-    const Method& method = methods_.at(request->header.method_name);
+    const Method& method = methods_.find(request->header.method_name)->second;
     const std::shared_ptr<SendWindow> window = window_;
     lock.unlock();
     serve_request(method, *request, *window);

@@ -33,8 +33,9 @@ class RequestServer {
   // Waits for the running handlers.
   ~RequestServer();
 
-  void add_handler(const ExchangeMethod& method, const MemberExchange::Handler& handler);
-  void remove_handler(const std::string& method_name);
+  // As in MemberExchange. A method's name determines its replies, so any of several handlers serves it.
+  [[nodiscard]] std::shared_ptr<void> register_handler(const ExchangeMethod& method,
+                                                       const MemberExchange::Handler& handler);
 
   void begin_step(const StepIdentity& step);
   // Starts no handler until the next begin_step.
@@ -71,7 +72,7 @@ class RequestServer {
   const Options options_;
   std::mutex mutex_;
   std::condition_variable handler_returned_;
-  std::map<std::string, Method> methods_;
+  std::multimap<std::string, Method> methods_;
   StepIdentity step_;  // The latest that has begun.
   bool is_step_running_ = false;
   std::shared_ptr<SendWindow> window_;  // Of the step, so that replies to a lost peer block no later one.

@@ -97,5 +97,26 @@ TEST_P(FingerprintTest, GivesEachClassAndStratumOfEqualBinsItsOwnAnchor) {
   EXPECT_EQ(anchors.size(), 1 + 128 * 256);
 }
 
+TEST_P(FingerprintTest, ConvertsBetweenTheAnchorsOfAnyGroupAndBaseAnchors) {
+  std::vector<uint8_t> classes;
+  std::vector<uint8_t> strata;
+  std::vector<uint16_t> anchors;
+  std::vector<uint16_t> base_anchors;
+  for (size_t row = 0; row < 500'000; ++row) {
+    const uint64_t row_sum = random_();
+    const bool is_counted = classes.emplace_back(random_()) < 128;
+    strata.push_back(random_());
+    anchors.push_back(is_counted ? compute_anchor(row_sum, classes.back(), strata.back()) : kFilteredAnchor);
+    base_anchors.push_back(is_counted ? compute_anchor(row_sum, 0, 0) : kFilteredAnchor);
+  }
+  std::vector<uint16_t> values = anchors;
+  convert_to_base_anchors(values, classes.data(), strata.data());
+  EXPECT_EQ(values, base_anchors);
+  EXPECT_TRUE(convert_from_base_anchors(values, classes.data(), strata.data()));
+  EXPECT_EQ(values, anchors);
+  classes[std::ranges::find(base_anchors, kFilteredAnchor) - base_anchors.begin()] = 0;
+  EXPECT_FALSE(convert_from_base_anchors(base_anchors, classes.data(), strata.data()));
+}
+
 }  // namespace
 }  // namespace exactsplit
