@@ -213,6 +213,21 @@ TEST_P(HolderFaultTest, LosesLittleToHoldersOfHalfTheSpeed) {
   EXPECT_EQ(cluster.store.plans.size(), 1);
 }
 
+// The protocol expects a task without blocks to cost four times as much as one with them.
+TEST(GridTest, GainsFromThievesThatBuildBlocksAtTenTimesTheCost) {
+  SimulationOptions options = create_options(22, /*has_second_copies=*/false, /*tile_count=*/2000);
+  options.job.row_group_width = 22;
+  options.tile_seconds = 0.05;
+  options.stored_block_cost = 0.1;
+  options.job.shard_setup_cost = 0.08;
+  options.tick_seconds = 0.05;
+  options.thread_count = 2;
+  SimulatedCluster cluster(prepare_blocks(options));
+  cluster.workers[5]->host_slowdown = 1.3;
+  cluster.workers[6]->host_slowdown = 1.2;
+  EXPECT_LT(measure_slowdown(cluster), 1.12);
+}
+
 using ThousandWorkerTestOfGrid = testing::TestWithParam<size_t>;
 INSTANTIATE_TEST_SUITE_P(Clusters, ThousandWorkerTestOfGrid, testing::Values(600, 1000));
 

@@ -154,6 +154,7 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
         ParticipantOptions{.job_id = "job",
                            .identity = identity,
                            .radix = options.radix,
+                           .thread_count = options.thread_count,
                            .shard_rows = get_shard_rows(),
                            .collect_statistics =
                                [this] {

@@ -58,6 +58,8 @@ struct Timeouts {
   [[nodiscard]] Seconds get_checkpoint_interval() const { return get_heartbeat_interval(); }
   // With less work left than this, a member finishes before a thief could help it.
   [[nodiscard]] Seconds get_min_stealable_backlog() const { return failure / 8; }
+  // A shorter task would spend much of its time on its table, and on sending it.
+  [[nodiscard]] Seconds get_min_task_time() const { return failure / 32; }
   // Applies to a message that heartbeats have announced, and to a worker that completes none of its tasks.
   [[nodiscard]] Seconds get_stall_timeout() const { return 20 * failure; }
   // Applies instead if most members complete no task, which may mean that the job's tasks are long. Each eviction for

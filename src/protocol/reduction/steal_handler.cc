@@ -1,6 +1,7 @@
 #include "protocol/reduction/steal_handler.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/placement/grid_shape.h"
 #include "protocol/reduction/coverage.h"
@@ -10,6 +11,8 @@ namespace {
 
 // The part of a victim's backlog that a thief may spend on preparing its shards.
 constexpr double kMaxSetupShare = 0.25;
+// The part of its lead for which a thief gets tasks without blocks, because other thieves shorten that lead too.
+constexpr double kMaxLeadShare = 0.25;
 // The reply and each stolen task list their shards.
 constexpr size_t kMaxStolenShardCount = 4096;
 
@@ -71,7 +74,19 @@ RangeSet StealHandler::select_rows(Slot thief, const wire::StealRequest& request
   return rows;
 }
 
-// The thief gets at most half of the tasks by which it leads, and only whole ones while it has others. It gets a task
+// A thief always begins with its own shards, so its later tasks find them prepared.
+CountingTask StealHandler::split_task(const CountingTask& task, Slot thief, double fraction) const {
+  std::vector<RowRange> shards = select_shards(tasks_.get_shards(), task.rows);
+  const RangeSet& thief_rows = schedule_.grid_row.get_member_rows(thief);
+  std::ranges::rotate(shards,
+                      std::ranges::find_if(shards, [&](RowRange shard) { return thief_rows.contains(shard.begin); }));
+  shards.resize(static_cast<size_t>(std::lround(fraction * static_cast<double>(shards.size()))));
+  CountingTask part{task.position};
+  for (const RowRange shard : shards) part.rows.insert(shard);
+  return part;
+}
+
+// The thief gets at most half of the tasks by which it leads, and only whole ones while it has others. It gets tasks
 // whose blocks only this member has if it is idle, and still finishes first.
 std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::StealRequest& request,
                                                      const RangeSet& rows) const {
@@ -84,9 +99,14 @@ std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::Ste
   const bool is_idle = request.min_lag_seconds() == 0;
   const Seconds row_duration = tasks_.estimate_row_duration();
   const Seconds thief_row_duration = request.seconds_per_row() != 0 ? request.seconds_per_row() : row_duration;
-  const Seconds setup_time = schedule_.links.get_timeouts().get_min_stealable_backlog() +
-                             (is_in_row_group ? schedule_.builder_setup_seconds : 0);
-  Seconds lead = is_idle ? tasks_.estimate_duration(SIZE_MAX) - setup_time : 0;
+  const Seconds lead = tasks_.estimate_running_time() + tasks_.estimate_duration(SIZE_MAX) - request.busy_seconds();
+  Seconds cheap_budget = is_in_row_group && row_duration != 0 ? lead : HUGE_VAL;
+  const Seconds min_task_time = schedule_.links.get_timeouts().get_min_task_time();
+  // The cost of building blocks depends on the input, so it is known only once the thief has built some.
+  const Seconds known_time = static_cast<double>(request.cold_row_count()) * thief_row_duration;
+  const Seconds setup_time = is_in_row_group ? std::max(0.0, schedule_.builder_setup_seconds - known_time) : 0;
+  const Seconds max_time = is_idle ? kMaxLeadShare * (lead - setup_time) : 0;
+  Seconds expensive_budget = std::min(std::max(known_time, min_task_time), max_time);
   std::vector<CountingTask> selected;
   std::vector<CountingTask> expensive_tasks;
   for (const CountingTask& task : tasks_.get_queue()) {
@@ -98,14 +118,17 @@ std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::Ste
     if (!tasks_.is_stealable(task) || !is_acceptable || !(task.is_shared || reads_rows)) continue;
     const std::optional<uint32_t> group = schedule_.tiles[task.position].layout.column_group;
     if (!takes_cold_tasks && !(group && stored_groups[*group % kMaxColumnGroupCount])) continue;
-    const double cost = tasks_.estimate_own_cost(part);
     const double thief_cost = tasks_.estimate_cost(part, stored_groups);
-    if (thief_cost <= cost) {
+    const Seconds thief_time = thief_cost * thief_row_duration;
+    if (thief_cost <= tasks_.estimate_own_cost(part)) {
+      if (cheap_budget < thief_time) continue;
+      cheap_budget -= thief_time;
       selected.push_back(std::move(part));
-      continue;
+    } else if (expensive_budget >= min_task_time && expensive_tasks.size() < request.max_task_count()) {
+      if (thief_time > expensive_budget) part = split_task(part, thief, expensive_budget / thief_time);
+      expensive_budget -= thief_time;
+      if (!part.rows.empty()) expensive_tasks.push_back(std::move(part));
     }
-    lead -= cost * row_duration + thief_cost * thief_row_duration;
-    if (lead > 0 && expensive_tasks.size() < request.max_task_count()) expensive_tasks.push_back(std::move(part));
   }
   selected.resize((selected.size() + 1) / 2);
   return selected.empty() ? expensive_tasks : selected;
@@ -121,12 +144,14 @@ void StealHandler::handle_request(Slot thief, const wire::StealRequest& request)
   wire::StealReply& reply = *message.mutable_steal_reply();
   reply.set_request_id(request.request_id());
   for (const CountingTask& task : tasks) {
-    tasks_.record_theft(task, thief, /*is_thief=*/false);
     wire::StealReply::Task& encoded = *reply.add_tasks();
     encoded.set_position(task.position);
     *encoded.mutable_rows() = encode_range_set(task.rows);
+    encoded.set_moves_tile(tasks_.should_move_tile(task, thief));
+    if (encoded.moves_tile()) tasks_.record_moved_tile(task.position, /*is_thief=*/false);
   }
   if (!tasks.empty()) {
+    reply.set_backlog_seconds(tasks_.estimate_duration(SIZE_MAX));
     for (const RowRange shard : select_shards(tasks_.get_shards(), rows)) {
       *reply.add_shards() = encode_range(shard);
       if (schedule_.links.get_plan().get_content().job().reads_files()) thieves_by_shard_[shard] = thief;

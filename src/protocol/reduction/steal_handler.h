@@ -25,6 +25,8 @@ class StealHandler {
   RangeSet select_rows(Slot thief, const wire::StealRequest& request);
   // Limits the number of members that `shard` can crash.
   [[nodiscard]] bool may_read_shard(Slot thief, RowRange shard) const;
+  // Returns the first shards of `task` in the thief's order, with about `fraction` of its rows.
+  [[nodiscard]] CountingTask split_task(const CountingTask& task, Slot thief, double fraction) const;
   [[nodiscard]] std::vector<CountingTask> select_tasks(Slot thief, const wire::StealRequest& request,
                                                        const RangeSet& rows) const;
 

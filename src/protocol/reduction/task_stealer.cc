@@ -69,17 +69,20 @@ size_t TaskStealer::choose_batch_size() const {
 
 void TaskStealer::start_request() {
   if (request_ || (backlogs_.empty() && unfinished_partners_.empty())) return;
-  if (!tasks_.has_free_capacity() || tasks_.count_stealing_credits() == 0) return;
+  if (tasks_.count_stealing_credits() == 0) return;
   // The threads have work, and the victim loads its blocks anyway for the other jobs.
   if (schedule_.resources.is_scan_busy()) return;
   const bool has_own_task = !has_reached_end() && !tasks_.is_window_full();
+  const Timeouts& timeouts = schedule_.links.get_timeouts();
+  if (!tasks_.has_free_capacity(has_own_task ? timeouts.get_min_stealable_backlog() : timeouts.get_min_task_time()))
+    return;
   const bool is_idle = !has_own_task && !tasks_.has_running_task();
   // A holder with more column groups is at an earlier position, but need not finish later. Its backlog is an estimate,
   // and up to a heartbeat old.
   constexpr double kBacklogError = 1.1;
-  const Seconds min_backlog =
-      kBacklogError * tasks_.estimate_duration(SIZE_MAX) + schedule_.links.get_timeouts().get_heartbeat_interval();
-  const std::optional<Slot> victim = select_victim(is_idle, has_own_task ? min_backlog : 0);
+  const Seconds backlog = has_own_task ? tasks_.estimate_duration(SIZE_MAX) : 0;
+  const std::optional<Slot> victim =
+      select_victim(is_idle, has_own_task ? kBacklogError * backlog + timeouts.get_heartbeat_interval() : 0);
   if (!victim) return;
 
   request_ = {*victim, has_reached_end()};
@@ -92,7 +95,9 @@ void TaskStealer::start_request() {
   *request.mutable_prepared_rows() = encode_range_set(prepared_rows_);
   request.set_stored_column_groups(encode_column_groups(schedule_.resources.stored_groups));
   request.set_seconds_per_row(tasks_.estimate_row_duration());
-  if (has_own_task) request.set_min_lag_seconds(schedule_.links.get_timeouts().get_min_stealable_backlog());
+  request.set_cold_row_count(cold_row_count_);
+  request.set_busy_seconds(tasks_.estimate_running_time() + backlog);
+  if (has_own_task) request.set_min_lag_seconds(timeouts.get_min_stealable_backlog());
   if (is_idle) {
     *request.mutable_readable_rows() = encode_range_set(schedule_.resources.readable_rows);
     request.set_setup_seconds_per_row(schedule_.shard_setup_cost * tasks_.estimate_row_duration());
@@ -109,6 +114,7 @@ void TaskStealer::handle_reply(const wire::StealReply& reply) {
     if (request.is_unconditional) unfinished_partners_.erase(request.victim);
     return;
   }
+  if (partners_.contains(request.victim)) record_backlog(request.victim, reply.backlog_seconds());
   prepared_victims_.insert(request.victim);
   last_batch_size_ = reply.tasks().size();
   seconds_since_grant_ = 0;
@@ -120,7 +126,8 @@ void TaskStealer::handle_reply(const wire::StealReply& reply) {
   }
   for (const wire::StealReply::Task& encoded : reply.tasks()) {
     const CountingTask task{encoded.position(), decode_range_set(encoded.rows())};
-    tasks_.record_theft(task, request.victim, /*is_thief=*/true);
+    if (tasks_.lacks_blocks(task)) cold_row_count_ += task.rows.size();
+    if (encoded.moves_tile()) tasks_.record_moved_tile(task.position, /*is_thief=*/true);
     tasks_.start_stolen_task(task, shards);
   }
 }

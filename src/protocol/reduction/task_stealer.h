@@ -40,7 +40,8 @@ class TaskStealer {
   std::set<Slot> unfinished_partners_;
   std::set<Slot> prepared_victims_;
   RangeSet prepared_rows_;
-  Seconds idle_seconds_ = 0;  // Since a shard was last prepared.
+  Seconds idle_seconds_ = 0;     // Since a shard was last prepared.
+  uint64_t cold_row_count_ = 0;  // As in wire::StealRequest.
   uint32_t request_id_ = 0;
   std::optional<Request> request_;
   size_t last_batch_size_ = 0;

@@ -64,13 +64,15 @@ std::optional<bool> TileTasks::is_held(const TileLayout& tile) const {
 }
 
 // Several tiles with one key could go to different thieves.
-void TileTasks::record_theft(const CountingTask& task, Slot peer, bool is_thief) {
+bool TileTasks::should_move_tile(const CountingTask& task, Slot thief) const {
   const TileLayout& tile = schedule_.tiles.at(task.position).layout;
-  if (schedule_.links.get_plan().get_content().job().keeps_blocks() && is_held(tile).has_value() &&
-      schedule_.grid_row.is_in_row_group(peer) && task.rows == schedule_.grid_row.get_row_group_input() &&
-      tile_counts_.at(tile.get_group_key()) == 1) {
-    schedule_.resources.moved_tiles[tile.get_group_key()] = is_thief;
-  }
+  return schedule_.links.get_plan().get_content().job().keeps_blocks() && is_held(tile).has_value() &&
+         schedule_.grid_row.is_in_row_group(thief) && task.rows == schedule_.grid_row.get_row_group_input() &&
+         tile_counts_.at(tile.get_group_key()) == 1 && lacks_blocks(task);
+}
+
+void TileTasks::record_moved_tile(size_t position, bool is_thief) {
+  schedule_.resources.moved_tiles[schedule_.tiles.at(position).layout.get_group_key()] = is_thief;
 }
 
 size_t TileTasks::get_next_position() const { return queue_.empty() ? schedule_.tiles.size() : queue_[0].position; }
@@ -83,10 +85,12 @@ bool TileTasks::is_stealable(const CountingTask& task) const {
   return schedule_.tiles[task.position].layout.is_stealable;
 }
 
-bool TileTasks::has_free_capacity() const {
+bool TileTasks::has_free_capacity(Seconds lookahead) const {
   if (running_shard_count_ >= kMaxRunningShardCount) return false;
   const size_t thread_count = schedule_.resources.thread_count;
-  return schedule_.links.get_peer_count() == 0 || running_positions_.size() < kRunningTasksPerThread * thread_count ||
+  if (schedule_.links.get_peer_count() == 0 || running_positions_.size() < thread_count) return true;
+  if (shared_shards_ && estimate_running_time() > lookahead) return false;
+  return running_positions_.size() < kRunningTasksPerThread * thread_count ||
          running_shard_count_ < kRunningShardsPerThread * thread_count;
 }
 
@@ -107,7 +111,8 @@ size_t TileTasks::count_stealing_credits() const {
 }
 
 void TileTasks::start_queued_tasks() {
-  for (; !queue_.empty() && has_free_capacity() && !is_window_full(); queue_.pop_front()) {
+  const Seconds lookahead = schedule_.links.get_timeouts().get_min_stealable_backlog();
+  for (; !queue_.empty() && has_free_capacity(lookahead) && !is_window_full(); queue_.pop_front()) {
     start_task(queue_[0], get_shards(), /*is_stolen=*/false);
   }
 }
@@ -185,6 +190,11 @@ Seconds TileTasks::estimate_duration(size_t end_position) const {
     if (is_stealable(task)) cost += estimate_own_cost(task);
   }
   return cost * estimate_row_duration();
+}
+
+Seconds TileTasks::estimate_running_time() const {
+  if (!has_running_task()) return 0;
+  return std::max(running_cost_ * estimate_row_duration() - seconds_since_completion_, seconds_since_completion_ / 2);
 }
 
 // The running tasks give a lower bound, so a member that completes none still attracts thieves.

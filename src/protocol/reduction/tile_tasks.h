@@ -40,8 +40,8 @@ class TileTasks {
   [[nodiscard]] size_t get_lowest_position() const;
   [[nodiscard]] bool is_stealable(const CountingTask& task) const;
   [[nodiscard]] bool has_running_task() const { return !running_positions_.empty(); }
-  // True if the threads need another task.
-  [[nodiscard]] bool has_free_capacity() const;
+  // True if the threads need another task. Those that wait for a thread should start within `lookahead`.
+  [[nodiscard]] bool has_free_capacity(Seconds lookahead) const;
   // True if the first queued task waits for credit.
   [[nodiscard]] bool is_window_full() const;
   // Returns the number of stolen tasks whose results there is memory for.
@@ -53,8 +53,10 @@ class TileTasks {
   // Removes the rows of each of `tasks`, which are in order, from the queue.
   void remove_tasks(std::span<const CountingTask> tasks);
 
-  // Both the victim and the thief call it for each stolen task, and reach the same conclusion before the step can end.
-  void record_theft(const CountingTask& task, Slot peer, bool is_thief);
+  // Returns whether the thief of `task` should keep its tile for later steps, because only it will have the blocks.
+  [[nodiscard]] bool should_move_tile(const CountingTask& task, Slot thief) const;
+  // Both the victim and the thief call it, before the step can end.
+  void record_moved_tile(size_t position, bool is_thief);
 
   // Ends a running task. Its caller charges the result's memory.
   PartialSums finish_task(TileComputed result);
@@ -66,8 +68,13 @@ class TileTasks {
   [[nodiscard]] double estimate_cost(const CountingTask& task, const ColumnGroupSet& stored_groups) const;
   // The same for this member.
   [[nodiscard]] double estimate_own_cost(const CountingTask& task) const;
+  [[nodiscard]] bool lacks_blocks(const CountingTask& task) const {
+    return estimate_own_cost(task) == estimate_cost(task, {});
+  }
   // Returns the estimated time of the stealable tasks before `end_position`.
   [[nodiscard]] Seconds estimate_duration(size_t end_position) const;
+  // Returns the estimated time until the running tasks have finished.
+  [[nodiscard]] Seconds estimate_running_time() const;
   // Returns the member's recent time for one unit of cost, or 0 if it is unknown.
   [[nodiscard]] Seconds estimate_row_duration() const;
 
