@@ -89,8 +89,7 @@ void BlockFetcher::send_request(RowRange shard, Request& request) const {
 }
 
 bool BlockFetcher::needs_blocks(RowRange shard) const {
-  return !shard.empty() && (origin_ == BlockOrigin::kOtherHolder || transfer_.needs_transfer(shard)) &&
-         transfer_.source_.count_rows(shard) > 0;
+  return !shard.empty() && transfer_.needs_transfer(shard) && transfer_.source_.count_rows(shard) > 0;
 }
 
 std::vector<BlockFetcher::Request> BlockFetcher::send_requests(RowRange shard) const {

@@ -46,8 +46,8 @@ class BlockTransfer {
 };
 
 enum class BlockOrigin : uint8_t {
-  kAnyMember,    // For the shards that need a transfer.
-  kOtherHolder,  // For all shards. No member builds a block, and none that is present is read.
+  kAnyMember,
+  kOtherHolder,  // No member builds a block, and none that is present is read.
 };
 
 // Fetches the missing blocks of some columns for one shard after the other. Not thread-safe.

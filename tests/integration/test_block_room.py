@@ -97,12 +97,13 @@ def test_search_sends_no_block_that_lacks_room(create_cluster):
 
 
 @pytest.mark.parametrize("is_local", [True, False])
-def test_second_copies_come_from_the_first(create_cluster, is_local):
+def test_second_copies_are_fetched_only_for_unreadable_rows(create_cluster, is_local):
     cluster = create_cluster(is_local)
     cluster.shuffle_blocks(second_copy_percent=0)
     for percent, copied_fraction in [(25, 0.25), (100, 0.75)]:
         _, report = cluster.shuffle_blocks(second_copy_percent=percent)
         # A second holder has the blocks of its own rows.
         expected_bytes = copied_fraction * cluster.size_bytes * (WORKER_COUNT - 1) / WORKER_COUNT
-        assert report["block_bytes_sent"] == pytest.approx(expected_bytes, rel=0.35)
-        assert report["input_bytes_read"] < 0.1 * cluster.size_bytes
+        assert report["block_bytes_sent"] == (pytest.approx(expected_bytes, rel=0.35) if is_local else 0)
+        assert report["block_bytes_written"] == pytest.approx(expected_bytes, rel=0.35)
+        assert (report["input_bytes_read"] < 0.1 * cluster.size_bytes) == is_local

@@ -66,12 +66,14 @@ def test_search_without_room_for_blocks_has_equal_result(tmp_path, proxy, disk_l
         assert run_search(deployment, job, 1, "--disk-limit", disk_limit)[0] == expected_policy
 
 
-def test_preparation_copies_blocks_between_holders(tmp_path, proxy):
+def test_second_holders_build_their_blocks(tmp_path, proxy):
     with Deployment(tmp_path, variables=proxy.variables) as deployment:
         job, expected_policy = freeze_job(deployment)
         workers = [deployment.start_worker("--cache-directory", tmp_path) for _ in range(2)]
         parameters = {"row_group_width": 2, "second_copy_percent": 50}
         job_path = workers[0].submit_job(job, kind="prepare", worker_count=2, parameters=parameters)
         size_bytes = json.loads(workers[0].wait_for_result(job_path))["size_bytes"]
-        assert 0.25 < workers[0].request_document(job_path + "/report")["block_bytes_sent"] / size_bytes < 0.6
+        report = workers[0].request_document(job_path + "/report")
+        assert report["block_bytes_sent"] == 0
+        assert 1.25 < report["block_bytes_written"] / size_bytes < 2
         assert workers[0].run_job(job, worker_count=2) == expected_policy

@@ -84,6 +84,10 @@ void store_column_sums(const BinSource& source, const ColumnSums* column_sums, R
     std::ignore = column_sums->compute_sums(shard, tile.columns);
 }
 
+bool takes_second_copy(JobBlocks& blocks, RowRange shard) {
+  return !blocks.is_shared_with_later_workers() && blocks.can_store_block(shard.size());
+}
+
 // Uploads one shard's blocks while the next is prepared.
 class PrepareBuilder final : public PartialBuilder {
  public:
@@ -189,7 +193,8 @@ class PrepareBuilder final : public PartialBuilder {
   std::future<void> uploads_;
 };
 
-// Copies a tile's blocks from their first holder, as far as that has them and this worker has room.
+// Adds a tile's blocks as far as this worker has room. It builds those of the rows that it can read, and copies the
+// others from their first holder, if that has them.
 class SecondCopyBuilder final : public PartialBuilder {
  public:
   // `column_sums` may be null.
@@ -198,18 +203,22 @@ class SecondCopyBuilder final : public PartialBuilder {
       : source_(source),
         blocks_(*source.get_context().blocks),
         tile_(tile),
+        transfer_(transfer),
         fetcher_(transfer, tile.columns, BlockOrigin::kOtherHolder),
         column_sums_(column_sums) {}
 
   std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) override {
     has_shards_ = true;
     blocks_.retain_group(*tile_.layout.column_group);
-    if (blocks_.is_shared_with_later_workers() || !blocks_.can_store_block(shard.size())) return std::nullopt;
+    if (!takes_second_copy(blocks_, shard)) return std::nullopt;
     fetcher_.request_blocks(shard, next_shard);
     JobBlocks::record_blocks(/*keeps_contents=*/false, [&] {
       fetcher_.receive_blocks();
-      // This also writes those that are only in memory.
-      for (const ManifestColumn* column : tile_.columns) std::ignore = source_.has_blocks(shard, *column);
+      for (const ManifestColumn* column : tile_.columns) {
+        // has_blocks also writes the blocks that are only in memory.
+        if (!source_.has_blocks(shard, *column) && !transfer_.needs_transfer(shard))
+          source_.prepare_blocks(shard, *column);
+      }
     });
     store_column_sums(source_, column_sums_, shard, tile_);
     return std::nullopt;
@@ -225,6 +234,7 @@ class SecondCopyBuilder final : public PartialBuilder {
   const BinSource& source_;
   JobBlocks& blocks_;
   const PrepareTile& tile_;
+  const BlockTransfer& transfer_;
   BlockFetcher fetcher_;
   const ColumnSums* column_sums_;
   bool has_shards_ = false;
@@ -238,7 +248,7 @@ class OwnRowsBuilder final : public PartialBuilder {
   std::optional<Bytes> add_shard(RowRange shard, RowRange /*next_shard*/) override {
     const JobContext& context = source_.get_context();
     for (const ManifestColumn* column : tile_.columns) {
-      if (context.blocks->is_shared_with_later_workers() || !context.blocks->can_store_block(shard.size())) break;
+      if (!takes_second_copy(*context.blocks, shard)) break;
       JobBlocks::record_blocks(/*keeps_contents=*/false, [&] { source_.prepare_blocks(shard, *column); });
     }
     context.blocks->wait_for_writes();
@@ -290,7 +300,7 @@ class PrepareStep final : public Step {
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
     const PrepareTile& tile = tiles_.at(tile_index);
-    if (tile.layout.is_second_copy && tile.layout.column_group) return {};
+    if (tile.layout.is_second_copy && !takes_second_copy(*source_.get_context().blocks, shard)) return {};
     return transfer_.list_reads(shard, tile.columns);
   }
 

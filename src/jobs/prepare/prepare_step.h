@@ -23,9 +23,8 @@ struct PreparedTotals {
 std::unique_ptr<Step> create_prepare_step(const BinSource& source, const std::vector<const ManifestColumn*>& columns,
                                           const std::string& archive_uri, ProgressRange progress);
 
-// Returns a step that copies the last `fraction` of the column groups from their holders to their second holders, and
-// gives each member the score columns of its own rows, or null if there are neither. Only the latter are read from the
-// input.
+// Returns a step that gives the last `fraction` of the column groups to their second holders, and each member the score
+// columns of its own rows, or null if there are neither.
 std::unique_ptr<Step> create_second_copy_step(const BinSource& source,
                                               const std::vector<const ManifestColumn*>& columns, double fraction,
                                               ProgressRange progress);
