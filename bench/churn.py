@@ -7,6 +7,7 @@
 
 A worker is lost by SIGKILL, silently by SIGSTOP, or by SIGTERM. The input is realistic Parquet files: shared, in MinIO
 or on two workers each ("replicas"). --copies lengthens the pass with hard links to the files, except for "replicas".
+With --prepare the job searches prepared blocks, so lose_1 and slow_1 affect one of their holders.
 Every run has new workers, and the programs alternate. The exit code is 1 if a digest or a row count differs. Example:
     python bench/churn.py --size local --input files s3 --program old/exactsplit build/release/bin/exactsplit
 """
@@ -27,6 +28,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
+from unittest import mock
 
 from churn_cluster import ChurnCluster
 from input_files import generate_loans
@@ -145,8 +147,8 @@ def create_workload(arguments: argparse.Namespace, input_name: str) -> Iterator[
         yield Workload(job, directory / "manifest.json", arguments.rows * copy_count, data_directories)
 
 
-def submit_job(cluster: ChurnCluster, workload: Workload) -> float:
-    """Return the Unix time of the submission."""
+def submit_job(cluster: ChurnCluster, workload: Workload, second_copy_percent: int | None) -> float:
+    """Return the Unix time of the submission. Prepare the input first, unless `second_copy_percent` is None."""
     cluster.start_workers(range(WORKER_COUNT))
     cluster.run_client("manifest", "import", workload.manifest)
     content = json.loads(workload.job.read_text())
@@ -156,6 +158,11 @@ def submit_job(cluster: ChurnCluster, workload: Workload) -> float:
     if "reader_version" in content["input"] and accepts_job_key(cluster.program, "fingerprint_version", 2):
         content["fingerprint_version"] = 2
     (job := cluster.directory / "job.json").write_text(json.dumps(content))
+    if second_copy_percent is not None:
+        with mock.patch.dict(
+            os.environ, EXACTSPLIT_PARAMETERS=json.dumps({"second_copy_percent": second_copy_percent})
+        ):
+            cluster.run_client("prepare", job, "--workers", WORKER_COUNT)
     submission_time = time.time()
     cluster.job_id = cluster.run_client("submit", job, "--workers", WORKER_COUNT).decode().strip()
     return submission_time
@@ -186,7 +193,7 @@ def run_job(
         ChurnCluster(program, Path(directory), options, workload.data_directories) as cluster,
         ThreadPoolExecutor() as executor,
     ):
-        submission_time = submit_job(cluster, workload)
+        submission_time = submit_job(cluster, workload, arguments.prepare)
         timeout = 10 + arguments.max_ratio * normal_run.seconds if normal_run else 3600
         outcome = executor.submit(cluster.wait_for_outcome, timeout)
         cluster.wait_for_pass(credentials_path, 0)
@@ -257,6 +264,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--size", choices=SIZES, default="small", help=f"sets the next five defaults: {SIZES}")
     for name in SIZES["small"]:
         parser.add_argument(f"--{name}", type=int)
+    parser.add_argument("--prepare", type=int, metavar="PERCENT", help="prepares first, with this many second copies")
     parser.add_argument("--memory-limit", default="1GiB")
     parser.add_argument("--criterion", choices=CRITERIA, default="euclidean")
     parser.add_argument("--repeats", type=int, default=3)

@@ -92,6 +92,8 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Requests between members](member-exchange.md)
 - [Routing rows whose columns other members hold](distributed-routing.md)
 - [Task stealing](task-stealing.md)
+- [The end of a prepared pass](pass-tail.md)
+- [Stored anchors](stored-anchors.md)
 - [Balancing rows by measured rate](load-balancing.md)
 - [Stragglers and cold starts](stragglers.md)
 - [The first job and the start of a job](first-job.md)
