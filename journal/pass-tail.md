@@ -57,6 +57,9 @@ One fault, about 4 s into the pass, in one run each. The job took 15.2 to 18.6 s
 | Paused | 20.4 | 14.0 |
 | Running a tenth of the time | 18.7 | 12.8 |
 
+`local://` files did not run on machines. `bench/churn.py --input replicas --prepare 100` with 3M x 300 on one overloaded machine took 1.3 s, 2.7 s with a killed holder, and 2.6 s with a slow one.
+That job is shorter than the time in which a slow member is detected.
+
 ## Second copies
 
 Second holders fetched 3.4 GB each from the first holders, at 100 MB/s in the median and 30 for the slowest. That took 110 s after 65 s for the blocks.
