@@ -13,6 +13,11 @@ docs/budgets.md defines the result. Only the design below was built; the alterna
 - **The rate column is a split.** Each leaf is split on it, and the score is counted in the child with the events. That needs no new class layout, kernel or message, and the manifest and fingerprint cover the column.
   The cost is one more count of the score. A manifest omits the greatest value, so it cannot tell 1 from 5, nor a column of zeros from one of ones. Constant columns are therefore refused.
 - **Evidence.** The best of a thousand thresholds always looks profitable. An option needs the evidence of an uplift cutoff, unless the tree already gives the leaf that treatment.
+- **Weights together with propensities are refused.** The first version sized a selection as Σ (weight / propensity) / T, which has the noise of the assignment: a policy with a usage of 3,989 made 4,082 offers, for a maximum of 4,000.
+  The exact Σ weight needs a sixth sum in the histograms, or one more count of the score.
+- **Evaluation estimates a rate as training does.** It first pooled the leaves by treatment, and found 0.053028 in training rows whose usage was 0.052944, for a maximum of 0.053.
+  Training cannot pool, because a knapsack needs usages that add over the leaves.
+- **Drift is measured in the leaves with a threshold.** Leaves that are selected whole, or not at all, would hide a score that has become null.
 
 ## The gap
 

@@ -109,6 +109,12 @@ void read_constraints(const JsonField& root, Settings& settings) {
     field->throw_invalid(R"(excludes the criterion "gini", whose leaves may lack a treatment)");
   if (std::ranges::count(settings.cutoffs, Objective::kUplift, &CutoffSettings::objective) > 0)
     field->throw_invalid(R"(excludes "uplift" cutoffs, which would assign treatments beyond the limits)");
+  // Histograms sum weight / propensity, which gives the size of a selection only with the noise of the assignment.
+  if (settings.sums && settings.sums->weight_column && settings.sums->propensity_column) {
+    field->throw_invalid(
+        "excludes $.weight_column together with $.treatment.propensity_column, since the limits would not hold "
+        "exactly; train on rows that are not sampled, or replace the propensities with $.treatment.strata");
+  }
   settings.constraints = ConstraintSettings{};
   read_score(*field, settings);
   if (const auto z_score = field->find_member("min_z_score")) {

@@ -12,12 +12,22 @@ namespace exactsplit {
 
 using Json = nlohmann::json;
 
+namespace {
+
+std::string describe_distribution(const Json& entry) {
+  if (entry.contains("score")) return "constraints.score " + format_name(entry.value("score", ""));
+  return entry.at("cutoff").is_null() ? "leaves" : "cutoff " + format_name(entry.value("cutoff", ""));
+}
+
+}  // namespace
+
 std::string describe_stability(const Json& entry) {
   const std::string index = "population stability index " + format_statistic(entry.at("psi"));
-  if (entry.at("cutoff").is_null())
+  if (entry.at("cutoff").is_null() && !entry.contains("score"))
     return fmt::format("the leaves' shares of the rows differ from training ({})", index);
-  return fmt::format("cutoff {} selects {} of the rows, against {} in training ({})",
-                     format_name(entry.value("cutoff", "")), format_percentage(entry.at("selection_rate")),
+  return fmt::format("{} selects {} of the rows{}, against {} in training ({})", describe_distribution(entry),
+                     format_percentage(entry.at("selection_rate")),
+                     entry.contains("score") ? " of the leaves with a threshold" : "",
                      format_percentage(entry.at("training_selection_rate")), index);
 }
 
@@ -50,8 +60,7 @@ std::string summarize_violations(const Json& violations) {
 TextTable build_stability_table(const Json& stability) {
   TextTable table = {{"Distribution", "Selected", "In training", "Stability index", "Drift"}};
   for (const Json& entry : stability) {
-    table.push_back({entry.at("cutoff").is_null() ? "leaves" : "cutoff " + format_name(entry.value("cutoff", "")),
-                     format_percentage(entry.value("selection_rate", Json())),
+    table.push_back({describe_distribution(entry), format_percentage(entry.value("selection_rate", Json())),
                      format_percentage(entry.value("training_selection_rate", Json())),
                      fmt::format("{:.4f}", entry.at("psi").get<double>()), entry.at("has_drift") ? "yes" : "no"});
   }

@@ -46,7 +46,7 @@ def budget_case(tmp_path_factory):
     directory, random = tmp_path_factory.mktemp("budget"), np.random.default_rng(1)
     limits = [{"treatments": ["a"], "max_share": "0.2"}, {"column": "defaulted", "max_rate": "0.3"}]
     constraints = {"score": "x", "select": "above", "limits": limits}
-    job = create_logged_job(weight_column="weight", max_bins=16, cutoffs=None, constraints=constraints)
+    job = create_logged_job(max_bins=16, cutoffs=None, constraints=constraints)
     table = create_logged_table(ROW_COUNT, defaulted=random.binomial(1, 0.1, ROW_COUNT)).drop_columns("accepted")
     job = write_layout(directory, "budget", job, ROW_COUNT, tables=split_evenly(table, 8))
     job_path = directory / "budget/job.json"

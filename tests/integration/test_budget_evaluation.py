@@ -19,21 +19,25 @@ LIMITS = [
 CONSTRAINTS = {"score": "risk", "select": "above", "limits": LIMITS}
 JOBS = {
     "label": create_job(cutoffs=None, constraints=CONSTRAINTS),
-    "amounts": create_logged_job(cutoffs=None, constraints=CONSTRAINTS, weight_column="weight"),
+    "amounts": create_logged_job(cutoffs=None, constraints=CONSTRAINTS),
+    "weights": create_job(cutoffs=None, constraints=CONSTRAINTS, weight_column="weight"),
 }
 
 
 def create_rows(case, seed, shift=0):
     """Treatment "a" pays where x > 0, and causes defaults. The score is x with noise, or missing."""
-    rows = (create_table if case == "label" else create_logged_table)(ROW_COUNT, seed).to_pandas()
-    rows = rows.drop(columns=[] if case == "label" else ["accepted"])
+    rows = (create_logged_table if case == "amounts" else create_table)(ROW_COUNT, seed).to_pandas()
+    rows = rows.drop(columns=["accepted", "weight"] if case == "amounts" else [])
     random = np.random.default_rng(seed + 100)
     risk = np.round(rows.x + shift + random.normal(size=ROW_COUNT), 1).mask(random.random(ROW_COUNT) < 0.1)
     is_defaulted = random.random(ROW_COUNT) < np.where(rows.offer == "a", 0.3, 0.1)
+    if case == "weights":
+        rows = rows.assign(weight=random.choice([0.5, 1.75], ROW_COUNT))
     return rows.assign(risk=risk, defaulted=is_defaulted.astype(int))
 
 
 def write_rows(directory, rows):
+    rows = rows.drop(columns=["decision", "leaf", "k", "w", "payoff"], errors="ignore")  # Those of decide_rows.
     return write_job(directory, {}, [pa.Table.from_pandas(rows, preserve_index=False)]).with_name("data")
 
 
@@ -58,9 +62,9 @@ def decide_rows(policy_path, rows):
     decisions = apply_policy(policy_path, rows, program=PROGRAM, options=["--allow-drift"])
     rows = rows.assign(decision=decisions.treatment, leaf=decisions.leaf)
     if "profit" not in rows:
-        return rows.assign(k=1, w=1, payoff=rows.accepted)
+        return rows.assign(k=rows.get("weight", 1), w=rows.get("weight", 1), payoff=rows.accepted)
     costs = rows.offer.map({"control": 0, "a": 15, "b": 12.5})
-    return rows.assign(k=rows.weight, w=np.round(256 * rows.weight / rows.propensity), payoff=rows.profit - costs)
+    return rows.assign(k=1, w=np.round(256 / rows.propensity), payoff=rows.profit - costs)
 
 
 def estimate_mean(rows, column, treatment=None):
@@ -69,6 +73,17 @@ def estimate_mean(rows, column, treatment=None):
         return pool.k.sum() * np.average(arm[column], weights=arm.w)
 
     return sum(estimate_total(*group) for group in rows.groupby("decision")) / rows.k.sum()
+
+
+def estimate_rate(rows):
+    def count_events(rows, treatment):
+        arm = rows[rows.offer == treatment]
+        return rows.k.sum() * np.average(arm.defaulted, weights=arm.w)
+
+    event_count = sum(count_events(leaf, "control") for _, leaf in rows.groupby("leaf"))
+    for (_, treatment), selection in rows[rows.decision != "control"].groupby(["leaf", "decision"]):
+        event_count += count_events(selection, treatment) - count_events(selection, "control")
+    return event_count / rows.k.sum()
 
 
 def test_value_and_limits_are_those_of_the_applied_decisions(cluster, tmp_path, case, policy_path):
@@ -93,7 +108,7 @@ def test_value_and_limits_are_those_of_the_applied_decisions(cluster, tmp_path, 
 
     share = np.average(rows.decision == "a", weights=rows.k)
     cost = np.dot(rows.k, rows.decision.map({"control": 0, "a": 2, "b": 1}))
-    usages = [share, cost, estimate_mean(rows, "defaulted")]
+    usages = [share, cost, estimate_rate(rows)]
     assert [limit["usage"] for limit in result["limits"]] == pytest.approx(usages)
     assert [limit["slack"] for limit in result["limits"]] == pytest.approx(np.subtract([0.2, 16_000, 0.15], usages))
     assert result["limits"][2]["interval"]["lower"] < 0.1 + 0.2 * share < result["limits"][2]["interval"]["upper"]
@@ -103,9 +118,35 @@ def test_value_and_limits_are_those_of_the_applied_decisions(cluster, tmp_path, 
         assert decision["row_counts"] == (rows.decision == "a").groupby(rows.channel).sum().tolist()
 
 
-def test_training_rows_have_the_recorded_shares_and_costs(policy_path):
-    limits = read_json("evaluate", policy_path, policy_path.with_name("data"))["limits"]
-    assert [limit["usage"] for limit in limits] == pytest.approx([limit["training_usage"] for limit in limits], 0.03)
+def test_training_rows_have_the_recorded_usages_and_selection_rate(policy_path):
+    result = read_json("evaluate", policy_path, policy_path.with_name("data"), "--fail-on-violation")
+    assert [limit["usage"] for limit in result["limits"]] == [limit["training_usage"] for limit in result["limits"]]
+    assert [(entry.get("score"), entry["psi"]) for entry in result["stability"]] == [(None, 0), ("risk", 0)]
+
+
+def select_leaf_with_threshold(policy_path, rows):
+    leaves = json.loads(policy_path.read_text())["allocation"]["leaves"]
+    return rows.leaf == next(leaf["node"] for leaf in leaves if leaf["threshold"])
+
+
+def test_rate_is_pooled_if_a_selection_lacks_the_control(tmp_path, case, policy_path):
+    rows = decide_rows(policy_path, create_rows(case, 1))
+    is_selected = select_leaf_with_threshold(policy_path, rows) & (rows.decision != "control")
+    rows = rows[~is_selected | (rows.index == (is_selected & (rows.offer == "a")).idxmax())]
+    limit = read_json("evaluate", policy_path, write_rows(tmp_path, rows))["limits"][2]
+    assert limit["usage"] == pytest.approx(estimate_mean(rows, "defaulted"))
+
+
+def test_remainder_needs_the_control_only_in_its_pool(tmp_path):
+    policy_path = train_policy(tmp_path / "training", JOBS["amounts"], create_rows("amounts", 0))
+    rows = decide_rows(policy_path, create_rows("amounts", 1))
+    is_in_leaf = select_leaf_with_threshold(policy_path, rows)
+    is_remainder = is_in_leaf & (rows.decision == "control")
+    is_kept = ~is_remainder | (rows.index == (is_remainder & (rows.offer == "a")).idxmax())
+    value = read_json("evaluate", policy_path, write_rows(tmp_path, rows[is_kept]))["value"]["policy"]
+    assert value["estimate"] == pytest.approx(estimate_mean(rows[is_kept], "payoff"))
+    process = run_command("evaluate", policy_path, write_rows(tmp_path, rows[is_kept & is_in_leaf]), exit_code=2)
+    assert 'it gives treatment "control" to 1 rows, and none of them got it' in process.stderr
 
 
 @pytest.mark.filterwarnings("ignore::UserWarning")

@@ -11,6 +11,7 @@ import pyarrow.parquet
 import pytest
 from deployment import Deployment
 from exactsplit import apply_policy, run_local_job
+from support.amounts import create_logged_job
 from support.jobs import create_job, create_table, write_job
 from support.program import PROGRAM, run_command
 from support.reference import run_reference
@@ -68,6 +69,10 @@ def policy_path(tmp_path_factory):
         (create_budget_job(treatment=None), "$.constraints"),
         (create_budget_job(tree={"criterion": "gini"}), "$.constraints"),
         (create_budget_job(cutoffs=create_job()["cutoffs"]), "$.constraints"),
+        (
+            create_logged_job(cutoffs=None, weight_column="weight", constraints={"limits": [COST]}),
+            "$.constraints: excludes $.weight_column",
+        ),
     ],
 )
 def test_invalid_constraints_are_refused(tmp_path, job, path):
@@ -154,10 +159,31 @@ def test_apply_and_sql_agree_under_strata(cluster, tmp_path):
 def test_apply_reports_batch_that_exceeds_limits(policy_path, tmp_path):
     rows = TABLE.to_pandas()
     rows.assign(risk=rows.risk + 1).to_csv(tmp_path / "rows.csv", index=False)
-    apply = ["apply", policy_path, "--input", tmp_path / "rows.csv", "--key", "id", "--output"]
+    apply = ["apply", policy_path, "--input", tmp_path / "rows.csv", "--key", "id", "--allow-drift", "--output"]
     assert "violate max_share of constraints.limits[0]" in run_command(*apply, tmp_path / "first").stderr
     process = run_command(*apply, tmp_path / "second", "--fail-on-violation", exit_code=2)
     assert "violate max_cost of constraints.limits[1]" in process.stderr
+
+
+@pytest.mark.parametrize("shift", [np.nan, 100, -100])
+def test_apply_refuses_drift_of_score(policy_path, tmp_path, shift):
+    rows = TABLE.to_pandas()
+    rows.assign(risk=rows.risk + shift).to_parquet(tmp_path / "rows.parquet")
+    apply = ["apply", policy_path, "--input", tmp_path / "rows.parquet", "--key", "id", "--output"]
+    process = run_command(*apply, tmp_path / "default", exit_code=2)
+    assert "severe drift: constraints.score risk selects" in process.stderr
+    assert not (tmp_path / "default/_SUCCESS").exists()
+    assert "constraints.score" in run_command(*apply, tmp_path / "limit", "--max-psi=0.1", exit_code=2).stderr
+    summary = json.loads(run_command(*apply, tmp_path / "allowed", "--allow-drift", "--json").stdout)
+    assert [(entry.get("score"), entry["has_drift"]) for entry in summary["stability"]] == [
+        (None, False),
+        ("risk", True),
+    ]
+
+
+def test_apply_accepts_batch_without_rows_in_leaves_with_threshold(policy_path):
+    rows = TABLE.to_pandas().query("x < -1").head(1)
+    assert apply_policy(policy_path, rows, program=PROGRAM).treatment.tolist() == ["control"]
 
 
 def test_show_prints_decisions_and_limits(policy_path):

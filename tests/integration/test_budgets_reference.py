@@ -13,6 +13,11 @@ from support.jobs import write_job
 from support.reference import run_reference
 from test_amounts_reference import KINDS, SEED_COUNT, add_random_columns, compare_layouts, create_random_job
 
+BUDGET_KINDS = [
+    "label",
+    *(kind for kind, (_, is_sampled, is_logged) in KINDS.items() if not (is_sampled and is_logged)),
+]
+
 
 def create_random_constraints(random, table, treatments):
     """The control meets the shares and costs. It may exceed the rate."""
@@ -53,7 +58,7 @@ def check_limits(policy):
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-@pytest.mark.parametrize("kind", ["label", *KINDS])
+@pytest.mark.parametrize("kind", BUDGET_KINDS)
 def test_random_job_equals_reference_in_every_layout(cluster, tmp_path, kind, seed):
     random = np.random.default_rng([["label", *KINDS].index(kind), seed])
     treatments = [f"offer {index}" for index in range(select_value(random, 2, 3, 5))]
@@ -68,7 +73,7 @@ def test_random_job_equals_reference_in_every_layout(cluster, tmp_path, kind, se
     check_limits(compare_layouts(cluster, tmp_path, random, job, table))
 
 
-@pytest.mark.parametrize("kind", ["label", "amounts", "sampled_logged_amounts"])
+@pytest.mark.parametrize("kind", ["label", "amounts", "logged_amounts", "sampled_label"])
 def test_strata_equal_reference(cluster, tmp_path, kind):
     random = np.random.default_rng(len(kind))
     treatments = [f"offer {index}" for index in range(4)]

@@ -17,6 +17,8 @@ MAXIMUM_KEYS = ("max_share", "max_cost", "max_rate")
 
 
 def normalize_constraints(job: Document, settings: Document, format_class: Callable[[object], str]) -> Document:
+    if "weight_column" in job and "propensity_column" in job["treatment"]:
+        raise InputError("constraints exclude weights together with propensities")
     names, limits = settings["treatment"]["values"], []
     for entry in job["constraints"]["limits"]:
         limit = entry | {key: str(Fraction(str(entry[key]))) for key in MAXIMUM_KEYS if key in entry}

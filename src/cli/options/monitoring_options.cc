@@ -7,8 +7,9 @@
 namespace exactsplit {
 
 void MonitoringOptions::add_options(CommandLine command) {
-  command.add_option("--max-psi", max_psi,
-                     "Fail if the population stability index of the leaves or of a cutoff exceeds this, such as 0.25");
+  command.add_option(
+      "--max-psi", max_psi,
+      "Fail if the population stability index of the leaves or of a selection exceeds this, such as 0.25");
   command.add_flag("--fail-on-violation", fails_on_violation,
                    "Fail if a selection violates a fraction or rate constraint");
 }

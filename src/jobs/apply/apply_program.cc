@@ -128,12 +128,18 @@ class ApplyProgram final : public StagedProgram {
                               {"file_count", parts_.size()},
                               {"policy", compute_sha256(encode_policy(parameters_.policy))}};
     summary.update(monitor_decisions(parameters_.policy, router_, counts));
-    if (parameters_.policy.allocation)
-      monitor_limits(parameters_.policy.settings, std::span(row_counts_).last(get_treatment_counter_count()), summary);
+    const AllocationCounts allocation_counts = get_allocation_counts();
+    if (parameters_.policy.allocation) {
+      monitor_thresholds(parameters_.policy, allocation_counts, summary);
+      monitor_limits(parameters_.policy, allocation_counts, summary);
+    }
     parameters_.limits.check_summary(summary);
     if (!parameters_.allows_drift) {
       check_category_matches(parameters_.policy, counts, category_match_counts_);
-      if (!parameters_.limits.max_psi) check_severe_drift(parameters_.policy, router_, counts);
+      if (!parameters_.limits.max_psi) {
+        check_severe_drift(parameters_.policy, router_, counts);
+        if (parameters_.policy.allocation) check_threshold_drift(parameters_.policy, allocation_counts);
+      }
     }
     return summary.dump() + "\n";
   }
@@ -155,17 +161,24 @@ class ApplyProgram final : public StagedProgram {
   }
 
   [[nodiscard]] size_t get_decision_counter_count() const {
-    return parameters_.policy.nodes.size() + parameters_.policy.cutoffs.size() + get_treatment_counter_count();
+    return parameters_.policy.nodes.size() + parameters_.policy.cutoffs.size() + get_allocation_counter_count();
   }
 
-  [[nodiscard]] size_t get_treatment_counter_count() const {
-    return parameters_.policy.allocation ? parameters_.policy.settings.get_treatment_count() : 0;
+  [[nodiscard]] size_t get_allocation_counter_count() const {
+    return parameters_.policy.allocation ? parameters_.policy.nodes.size() : 0;
+  }
+
+  [[nodiscard]] AllocationCounts get_allocation_counts() const {
+    AllocationCounts counts;
+    for (const uint64_t selected_count : std::span(row_counts_).last(get_allocation_counter_count()))
+      counts.push_back({selected_count, row_counts_[counts.size()] - selected_count});
+    return counts;
   }
 
   [[nodiscard]] DecisionCounts get_decision_counts() const {
     std::vector<ClassCounts> leaves;
     std::vector<ClassCounts> selections;
-    for (const uint64_t count : std::span(row_counts_).first(row_counts_.size() - get_treatment_counter_count())) {
+    for (const uint64_t count : std::span(row_counts_).first(row_counts_.size() - get_allocation_counter_count())) {
       (leaves.size() < parameters_.policy.nodes.size() ? leaves : selections).push_back({count});
     }
     return {parameters_.policy, router_, std::move(leaves), std::move(selections)};

@@ -140,7 +140,7 @@ std::string describe_allocation_reason(const Policy& policy, size_t node_index, 
   return node.id == 1 && !node.stratum ? condition : describe_rule(policy, node) + " and " + condition;
 }
 
-// Adds the treatments and reasons of a policy with constraints. Returns the number of rows that get each treatment.
+// Adds the treatments and reasons of a policy with constraints. Returns the selected rows of each node.
 std::vector<uint64_t> add_allocation_columns(const Policy& policy, std::span<const uint32_t> leaves,
                                              std::span<const ScoreResult> results, bool has_reasons,
                                              DecisionTable& table) {
@@ -157,8 +157,8 @@ std::vector<uint64_t> add_allocation_columns(const Policy& policy, std::span<con
                                             static_cast<ScoreResult>(code % kScoreResultCount));
         });
   }
-  std::vector<uint64_t> row_counts(policy.settings.get_treatment_count());
-  for (const uint32_t offset : table.get_offsets()) ++row_counts[get_treatment(offset)];
+  std::vector<uint64_t> row_counts(policy.nodes.size());
+  for (const uint32_t offset : table.get_offsets()) row_counts[leaves[offset]] += get_treatment(offset) != 0;
   return row_counts;
 }
 

@@ -15,7 +15,7 @@ namespace exactsplit {
 struct DecisionFile {
   Bytes bytes;
   // The rows of each leaf, by index in policy.nodes, and then the selected rows of each element of policy.cutoffs.
-  // With constraints, the rows of each treatment follow.
+  // With constraints, the rows that get another treatment than the control follow, by index in policy.nodes.
   std::vector<uint64_t> row_counts;
   std::vector<uint64_t> category_match_counts;  // As in PolicyRouter::route_rows.
   Reservation reservation;  // Of a large file's memory. Destroy it on the thread that has encoded the file.

@@ -9,7 +9,6 @@
 
 #include "common/canonical_json.h"
 #include "input/cells/value_text.h"
-#include "jobs/policy/decision_monitoring.h"
 #include "render/monitoring_text.h"
 #include "render/rule_text.h"
 #include "render/sql_category_check.h"
@@ -64,15 +63,21 @@ using CountsByStratum = std::map<std::optional<std::string>, StratumCounts>;
 
 double sum_counts(std::span<const double> counts) { return std::accumulate(counts.begin(), counts.end(), 0.0); }
 
-void add_selection(const DecisionCounts& counts, size_t rule_index, std::vector<double>& sums) {
-  const uint64_t selected_count = count_rows(counts.selections[rule_index]);
+void add_selection(std::array<uint64_t, 2> row_counts, std::vector<double>& sums) {
   sums.resize(2);
-  sums[0] += selected_count;
-  sums[1] += count_rows(counts.scopes[rule_index]) - selected_count;
+  sums[0] += row_counts[0];
+  sums[1] += row_counts[1];
 }
 
-// Compares the batch with the training rows, whose strata are weighted as in the batch. `cutoff` is null for leaves.
-void check_distribution(const CountsByStratum& strata, const CutoffSettings* cutoff) {
+void add_selection(const DecisionCounts& counts, size_t rule_index, std::vector<double>& sums) {
+  const uint64_t selected_count = count_rows(counts.selections[rule_index]);
+  add_selection({selected_count, count_rows(counts.scopes[rule_index]) - selected_count}, sums);
+}
+
+// Compares the batch with the training rows, whose strata are weighted as in the batch. `entry` has the members that
+// name the distribution in "stability".
+void check_distribution(const CountsByStratum& strata, nlohmann::json entry) {
+  const bool is_selection = !entry.at("cutoff").is_null() || entry.contains("score");
   std::vector<double> row_counts;
   std::vector<double> expected_counts;
   double squared_weight_sum = 0;
@@ -81,7 +86,7 @@ void check_distribution(const CountsByStratum& strata, const CutoffSettings* cut
     const double weight = sum_counts(stratum.batch) / std::max(training_row_count, 1.0);
     if (weight == 0) continue;
     squared_weight_sum += weight * weight * training_row_count;
-    const size_t offset = cutoff != nullptr ? 0 : row_counts.size();
+    const size_t offset = is_selection ? 0 : row_counts.size();
     row_counts.resize(offset + stratum.batch.size());
     expected_counts.resize(row_counts.size());
     for (size_t index = 0; index < stratum.batch.size(); ++index) {
@@ -89,16 +94,16 @@ void check_distribution(const CountsByStratum& strata, const CutoffSettings* cut
       expected_counts[offset + index] += weight * stratum.training[index];
     }
   }
+  if (row_counts.empty()) return;
   const double row_count = sum_counts(row_counts);
   const double effective_row_count = row_count * row_count / squared_weight_sum;  // Kish's effective sample size.
   for (double& count : expected_counts) count *= effective_row_count / row_count;
   const double psi = compute_psi(row_counts, expected_counts);
   const double max_psi = kMinSeverePsi + compute_psi_noise_limit(row_counts.size(), row_count, effective_row_count);
   if (psi <= max_psi) return;
-  const nlohmann::json entry = {{"cutoff", cutoff != nullptr ? nlohmann::json(cutoff->name) : nlohmann::json()},
-                                {"psi", psi},
-                                {"selection_rate", row_counts[0] / row_count},
-                                {"training_selection_rate", expected_counts[0] / effective_row_count}};
+  entry.update({{"psi", psi},
+                {"selection_rate", row_counts[0] / row_count},
+                {"training_selection_rate", expected_counts[0] / effective_row_count}});
   throw_refused(
       "the rows have severe drift: {}, and the limit for {} rows is {:.3f}; check that the columns have the units and "
       "codes of training. {}, or set another limit with --max-psi",
@@ -149,7 +154,7 @@ void check_severe_drift(const Policy& policy, const PolicyRouter& router, const 
     stratum.batch.push_back(count_rows(counts.leaves[index]));
     stratum.training.push_back(count_rows(training_counts.leaves[index]));
   }
-  check_distribution(leaves, nullptr);
+  check_distribution(leaves, {{"cutoff", nullptr}});
   for (size_t cutoff_index = 0; cutoff_index < policy.settings.cutoffs.size(); ++cutoff_index) {
     CountsByStratum selections;
     const Range rule_indices = router.get_rule_indices(cutoff_index);
@@ -158,8 +163,21 @@ void check_severe_drift(const Policy& policy, const PolicyRouter& router, const 
       add_selection(counts, index, stratum.batch);
       add_selection(training_counts, index, stratum.training);
     }
-    check_distribution(selections, &policy.settings.cutoffs[cutoff_index]);
+    check_distribution(selections, {{"cutoff", policy.settings.cutoffs[cutoff_index].name}});
   }
+}
+
+void check_threshold_drift(const Policy& policy, const AllocationCounts& counts) {
+  const AllocationCounts training_counts = get_training_allocation_counts(policy);
+  CountsByStratum selections;
+  for (size_t index = 0; index < counts.size(); ++index) {
+    if (!policy.allocation->leaves[index].threshold) continue;
+    StratumCounts& stratum = selections[policy.nodes[index].stratum];
+    add_selection(counts[index], stratum.batch);
+    add_selection(training_counts[index], stratum.training);
+  }
+  if (selections.empty()) return;
+  check_distribution(selections, {{"cutoff", nullptr}, {"score", policy.settings.constraints->score.value()}});
 }
 
 }  // namespace exactsplit

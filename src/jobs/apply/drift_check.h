@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <span>
 
-#include "jobs/policy/decision_counts.h"
+#include "jobs/policy/decision_monitoring.h"
 
 // The checks by which `apply` refuses rows that differ grossly from the training rows, as after a change of a column's
 // unit or coding. Each allows for the sampling noise of small batches. See journal/drift-refusal.md. Thread-safe.
@@ -16,5 +16,8 @@ void check_category_matches(const Policy& policy, const DecisionCounts& counts, 
 // Throws kRefused if the leaves or a cutoff have severe drift. A change in the sizes of the strata is no drift, unless
 // it changes the selection rate of a cutoff that was searched over all rows. `router` is that of `policy`.
 void check_severe_drift(const Policy& policy, const PolicyRouter& router, const DecisionCounts& counts);
+
+// Throws kRefused if the selection of policy.allocation has severe drift in the leaves that have a threshold.
+void check_threshold_drift(const Policy& policy, const AllocationCounts& counts);
 
 }  // namespace exactsplit

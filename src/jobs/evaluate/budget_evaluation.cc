@@ -7,9 +7,11 @@
 #include "common/canonical_json.h"
 #include "jobs/checks/evaluation_balance.h"
 #include "jobs/checks/weight_check_step.h"
+#include "jobs/evaluate/moment_estimator.h"
 #include "jobs/evaluate/routed_chunks.h"
 #include "jobs/policy/decision_monitoring.h"
 #include "model/constraint_settings.h"
+#include "scoring/budget/allocation.h"
 #include "scoring/sum_estimates.h"
 
 namespace exactsplit {
@@ -21,6 +23,29 @@ using Json = nlohmann::json;
 // groups follow, and then, with sums, the moments of both.
 constexpr size_t kMissingEventIndex = 0;
 constexpr size_t kFirstCountIndex = 1;
+
+// Without sums, each weight is 1 and each amount is the label.
+GroupMoments convert_counts_to_moments(CountSpan counts) {
+  GroupMoments moments;
+  for (uint32_t treatment = 0; treatment < counts.size() / kLabelCount; ++treatment) {
+    TreatmentSums sums;
+    sums.weight = sums.squared_weight = count_treatment_rows(counts, treatment);
+    sums.amount = sums.cross_product = sums.squared_amount = count_label_rows(counts, treatment, kPositiveLabel);
+    moments.push_back({sums, sums, sums});
+  }
+  return moments;
+}
+
+Rational compute_size(const Settings& settings, const GroupMoments& group) {
+  const bool has_weights = settings.sums && settings.sums->weight_column;
+  return Rational(convert_to_integer(sum_sampling_weights(group))) / (has_weights ? kWeightScale : 1);
+}
+
+// Returns 0 if `events` has no rows of `treatment`.
+Rational compute_event_rate(const GroupMoments& events, uint32_t treatment) {
+  const TreatmentSums& sums = events[treatment].weighted;
+  return Rational(convert_to_integer(sums.amount)) / convert_to_integer(std::max<Int128>(sums.weight, 1));
+}
 
 }  // namespace
 
@@ -82,9 +107,31 @@ void BudgetEvaluation::set_counters(const Counters& counters) {
         .push_back({&policy_.nodes[node_index],
                     index % 2 == 0 ? 0 : policy_.allocation->leaves[node_index].treatment,
                     {group_counts.begin(), group_counts.end()},
-                    std::move(moments[index])});
+                    settings_.sums ? std::move(moments[index]) : convert_counts_to_moments(group_counts)});
   }
-  if (settings_.sums) check_support(settings_, groups_);
+  if (settings_.sums && settings_.sums->propensity_column) check_decision_support();
+}
+
+void BudgetEvaluation::check_decision_support() const {
+  std::vector<AssignedRows> leaves;
+  for (size_t index = 0; index < groups_.size(); index += 2) {
+    const AssignedRows& selection = groups_[index + 1];
+    leaves.push_back({selection.leaf, count_rows(selection.counts) > 0 ? selection.treatment : 0, selection.counts});
+    accumulate_counts(groups_[index].counts, leaves.back().counts);
+  }
+  check_support(settings_, leaves);
+  // A threshold may leave a few rows on one side. The estimate needs their treatment only in their pool.
+  std::map<std::pair<std::optional<std::string>, uint32_t>, ClassCounts> pools;
+  for (const AssignedRows& group : groups_)
+    accumulate_counts(group.counts, pools[{group.leaf->stratum, group.treatment}]);
+  for (const auto& [key, counts] : pools) {
+    const auto& [stratum, treatment] = key;
+    if (count_rows(counts) == 0 || count_treatment_rows(counts, treatment) > 0) continue;
+    throw_invalid_input(
+        "cannot estimate the policy's value: it gives treatment {} to {} rows{}, and none of them got it; use more "
+        "rows",
+        quote_text(settings_.treatment.values[treatment]), count_rows(counts), format_stratum_suffix(stratum));
+  }
 }
 
 void BudgetEvaluation::check_balance() const {
@@ -122,23 +169,72 @@ Json BudgetEvaluation::describe_leaf(size_t node_index) const {
           {"uplift", row_count == 0 ? Json() : describe_values(settings_, {&selection, 1}).at("policy_minus_control")}};
 }
 
-Json BudgetEvaluation::estimate_event_rate() const {
-  if (!rate_column_) return nullptr;
+std::optional<Rational> BudgetEvaluation::estimate_event_rate(Json& limit) const {
+  Json& interval = limit["interval"];
+  if (!rate_column_) return std::nullopt;
   Settings settings = settings_;
   std::ranges::fill(settings.payoffs, std::array<Rational, 2>{0, 1});
   if (settings.sums) settings.sums->resolution.reset();
-  return describe_values(settings, event_groups_).at("policy");
+  std::vector<GroupMoments> groups;
+  std::vector<TreatmentPool> leaf_controls;
+  std::vector<TreatmentPool> selection_controls;
+  std::vector<TreatmentPool> selection_treatments;
+  GroupMoments total;
+  Rational event_count = 0;
+  for (size_t index = 0; index < event_groups_.size(); index += 2) {
+    const GroupMoments& selection = event_groups_[index + 1].moments;
+    const uint32_t treatment = event_groups_[index + 1].treatment;
+    GroupMoments leaf = event_groups_[index].moments;
+    groups.insert(groups.end(), {leaf, selection});
+    leaf_controls.push_back({{index, index + 1}, 0});
+    selection_controls.push_back({{index + 1}, 0});
+    selection_treatments.push_back({{index + 1}, treatment});
+    accumulate_moments(selection, leaf);
+    accumulate_moments(leaf, total);
+    event_count += estimate_event_count(compute_size(settings, leaf), compute_event_rate(leaf, 0),
+                                        compute_size(settings, selection),
+                                        compute_event_rate(selection, treatment) - compute_event_rate(selection, 0));
+  }
+  const MomentEstimator estimator(settings, std::move(groups), total);
+  OptionalEstimate estimate =
+      subtract_estimates(estimator.estimate_assignment(leaf_controls),
+                         subtract_estimates(estimator.estimate_assignment(selection_controls),
+                                            estimator.estimate_assignment(selection_treatments)));
+  if (!estimate) {  // A leaf or a selection lacks a treatment, which is impossible in the training rows.
+    interval = describe_values(settings, event_groups_).at("policy");
+    if (interval.is_null()) return std::nullopt;
+    return Rational(interval.at("estimate").get<double>());
+  }
+  Rational rate = event_count / compute_size(settings, total);
+  estimate->value = round_to_double(rate);
+  interval = estimator.describe_interval(estimate);
+  return rate;
+}
+
+void BudgetEvaluation::add_stability(Json& evaluation) const {
+  uint64_t row_count = 0;
+  Rational total_size = 0;
+  for (const AssignedRows& group : groups_) {
+    row_count += count_rows(group.counts);
+    total_size += compute_size(settings_, group.moments);
+  }
+  // The rows that the group would have among `row_count` rows of the population.
+  const auto count_population_rows = [&](const AssignedRows& group) -> uint64_t {
+    if (row_count == 0) return 0;
+    return mpz_class(compute_size(settings_, group.moments) * row_count / total_size + Rational(1, 2)).get_ui();
+  };
+  AllocationCounts counts;
+  for (size_t index = 0; index < groups_.size(); index += 2)
+    counts.push_back({count_population_rows(groups_[index + 1]), count_population_rows(groups_[index])});
+  monitor_thresholds(policy_, counts, evaluation);
 }
 
 void BudgetEvaluation::add_limits(Json& evaluation) const {
-  const bool has_weights = settings_.sums && settings_.sums->weight_column;
   std::vector<uint64_t> row_counts(settings_.get_treatment_count());
   std::vector<Rational> sizes(row_counts.size());
   for (const AssignedRows& group : groups_) {
     row_counts[group.treatment] += count_rows(group.counts);
-    sizes[group.treatment] += has_weights
-                                  ? Rational(convert_to_integer(sum_sampling_weights(group.moments))) / kWeightScale
-                                  : Rational(count_rows(group.counts));
+    sizes[group.treatment] += compute_size(settings_, group.moments);
   }
   evaluation["treatment_row_counts"] = describe_treatment_row_counts(settings_, row_counts);
   for (size_t index = 0; const LimitSettings& limit : settings_.constraints->limits) {
@@ -147,12 +243,8 @@ void BudgetEvaluation::add_limits(Json& evaluation) const {
                   {"training_usage", policy_.allocation->limits[index].usage},
                   {"usage", nullptr},
                   {"slack", nullptr}};
-    std::optional<Rational> usage;
-    if (limit.kind != LimitKind::kRate) {
-      usage = compute_limit_usage(limit, sizes);
-    } else if (const Json& interval = entry["interval"] = estimate_event_rate(); !interval.is_null()) {
-      usage = interval.at("estimate").get<double>();
-    }
+    const std::optional<Rational> usage =
+        limit.kind == LimitKind::kRate ? estimate_event_rate(entry) : compute_limit_usage(limit, sizes);
     if (usage) {
       entry.update({{"usage", round_to_double(*usage)}, {"slack", round_to_double(limit.maximum - *usage)}});
       monitor_limit(settings_, index, *usage, evaluation);
@@ -168,6 +260,7 @@ void BudgetEvaluation::extend_evaluation(Json& evaluation) const {
     if (!policy_.nodes[node_index].split)
       evaluation.at("leaves").at(leaf_index++)["allocation"] = describe_leaf(node_index);
   }
+  add_stability(evaluation);
   add_limits(evaluation);
 }
 

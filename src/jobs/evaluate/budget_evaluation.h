@@ -18,7 +18,7 @@ class BudgetEvaluation {
   [[nodiscard]] Counters count_shard(const JobContext& context, const PolicyRouter& router, RowRange shard) const;
 
   // Takes the sums of those counters. Throws kRefused if rows lack the rate column's value, or, with propensities, if
-  // none of a decision's rows got its treatment.
+  // a leaf or a pool has no row that got its treatment.
   void set_counters(const Counters& counters);
 
   // Throws kRefused if the treatment is confounded with the selections of a stratum's leaves.
@@ -32,7 +32,10 @@ class BudgetEvaluation {
   [[nodiscard]] size_t get_counter_count() const;
   [[nodiscard]] nlohmann::json describe_values(const Settings& settings, std::span<const AssignedRows> groups) const;
   [[nodiscard]] nlohmann::json describe_leaf(size_t node_index) const;
-  [[nodiscard]] nlohmann::json estimate_event_rate() const;
+  void check_decision_support() const;
+  // Sets limit["interval"], and returns the estimate, if there is one.
+  std::optional<Rational> estimate_event_rate(nlohmann::json& limit) const;
+  void add_stability(nlohmann::json& evaluation) const;
   void add_limits(nlohmann::json& evaluation) const;
 
   const Policy& policy_;

@@ -48,6 +48,22 @@ Json compute_selection_rate(CountSpan row_counts) {
   return static_cast<double>(row_counts[0]) / std::max<uint64_t>(1, count_rows(row_counts));
 }
 
+// Each argument has the selected and the other rows.
+Json compare_selections(CountSpan row_counts, CountSpan training_row_counts) {
+  Json entry = compare_distributions(row_counts, training_row_counts);
+  entry.update({{"selection_rate", compute_selection_rate(row_counts)},
+                {"training_selection_rate", compute_selection_rate(training_row_counts)}});
+  return entry;
+}
+
+ClassCounts sum_leaves_with_threshold(const Policy& policy, const AllocationCounts& counts) {
+  ClassCounts sums;
+  for (size_t index = 0; index < counts.size(); ++index) {
+    if (policy.allocation->leaves[index].threshold) accumulate_counts(counts[index], sums);
+  }
+  return sums;
+}
+
 }  // namespace
 
 double compute_psi(std::span<const double> row_counts, std::span<const double> training_row_counts) {
@@ -95,12 +111,9 @@ Json monitor_decisions(const Policy& policy, const PolicyRouter& router, const D
   for (size_t cutoff_index = 0; cutoff_index < policy.settings.cutoffs.size(); ++cutoff_index) {
     const CutoffSettings& cutoff = policy.settings.cutoffs[cutoff_index];
     const Range rule_indices = router.get_rule_indices(cutoff_index);
-    const auto row_counts = count_selected_rows(counts, rule_indices);
-    const auto training_row_counts = count_selected_rows(training_counts, rule_indices);
-    stability.push_back(compare_distributions(row_counts, training_row_counts));
-    stability.back().update({{"cutoff", cutoff.name},
-                             {"selection_rate", compute_selection_rate(row_counts)},
-                             {"training_selection_rate", compute_selection_rate(training_row_counts)}});
+    stability.push_back(compare_selections(count_selected_rows(counts, rule_indices),
+                                           count_selected_rows(training_counts, rule_indices)));
+    stability.back()["cutoff"] = cutoff.name;
     for (size_t index = rule_indices.begin; index < rule_indices.end; ++index) {
       for (const std::string& constraint : list_violations(cutoff, counts.scopes[index], counts.selections[index])) {
         violations.push_back(
@@ -135,7 +148,36 @@ Json describe_treatment_row_counts(const Settings& settings, std::span<const uin
   return counts;
 }
 
-void monitor_limits(const Settings& settings, std::span<const uint64_t> treatment_row_counts, Json& summary) {
+AllocationCounts get_training_allocation_counts(const Policy& policy) {
+  const TrainingRowCounter counter(policy);
+  AllocationCounts counts(policy.nodes.size());
+  for (size_t index = 0; index < counts.size(); ++index) {
+    const PolicyNode& node = policy.nodes[index];
+    if (node.split) continue;
+    const uint64_t selected_count =
+        count_rows(counter.count_training_rows(policy.allocation->leaves[index].selection, node.stratum));
+    counts[index] = {selected_count,
+                     count_rows(counter.count_training_rows(node.get_totals(), node.stratum)) - selected_count};
+  }
+  return counts;
+}
+
+void monitor_thresholds(const Policy& policy, const AllocationCounts& counts, Json& summary) {
+  const ClassCounts training_row_counts = sum_leaves_with_threshold(policy, get_training_allocation_counts(policy));
+  if (count_rows(training_row_counts) == 0) return;
+  Json entry = compare_selections(sum_leaves_with_threshold(policy, counts), training_row_counts);
+  entry.update({{"cutoff", nullptr}, {"score", policy.settings.constraints->score.value()}});
+  summary.at("stability").push_back(std::move(entry));
+}
+
+void monitor_limits(const Policy& policy, const AllocationCounts& counts, Json& summary) {
+  const Settings& settings = policy.settings;
+  std::vector<uint64_t> treatment_row_counts(settings.get_treatment_count());
+  for (size_t index = 0; index < counts.size(); ++index) {
+    const auto [selected_count, other_count] = counts[index];
+    treatment_row_counts[policy.allocation->leaves[index].treatment] += selected_count;
+    treatment_row_counts[0] += other_count;
+  }
   summary["treatment_row_counts"] = describe_treatment_row_counts(settings, treatment_row_counts);
   const std::vector<Rational> sizes(treatment_row_counts.begin(), treatment_row_counts.end());
   for (size_t index = 0; index < settings.constraints->limits.size(); ++index) {

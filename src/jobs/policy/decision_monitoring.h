@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <nlohmann/json_fwd.hpp>
 
 #include "jobs/policy/decision_counts.h"
@@ -30,8 +31,17 @@ void monitor_limit(const Settings& settings, size_t index, const Rational& usage
 // Returns an object with the row count of each treatment's name.
 nlohmann::json describe_treatment_row_counts(const Settings& settings, std::span<const uint64_t> row_counts);
 
+// By index in policy.nodes: the rows that policy.allocation selects, and the other rows. A node with a split has zeros.
+using AllocationCounts = std::vector<std::array<uint64_t, 2>>;
+
+// Returns the counts that the policy records, as get_training_counts does.
+AllocationCounts get_training_allocation_counts(const Policy& policy);
+
+// Adds to the result of monitor_decisions the stability of the selection in the leaves that have a threshold, if any.
+void monitor_thresholds(const Policy& policy, const AllocationCounts& counts, nlohmann::json& summary);
+
 // Adds to the result of monitor_decisions the rows that get each treatment, and the violations of the share and cost
 // limits of settings.constraints.
-void monitor_limits(const Settings& settings, std::span<const uint64_t> treatment_row_counts, nlohmann::json& summary);
+void monitor_limits(const Policy& policy, const AllocationCounts& counts, nlohmann::json& summary);
 
 }  // namespace exactsplit

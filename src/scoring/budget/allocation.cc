@@ -46,15 +46,16 @@ Rational compute_event_rate(const BudgetSelection& selection, uint32_t treatment
   return get_weight(selection.events) / get_weight(selection.totals);
 }
 
-double estimate_event_count(const BudgetLeaf& leaf, const LeafOption& option) {
+double estimate_option_events(const BudgetLeaf& leaf, const LeafOption& option) {
   const BudgetSelection& whole = leaf.selections.back();
-  Rational count = compute_size(*leaf.stratum, whole.totals) * compute_event_rate(whole, 0);
+  Rational selection_size = 0;
+  Rational rate_change = 0;
   if (const BudgetSelection* selection = option.selection) {
-    count += compute_size(*leaf.stratum, selection->totals) *
-             (compute_event_rate(*selection, option.treatment) - compute_event_rate(*selection, 0));
+    selection_size = compute_size(*leaf.stratum, selection->totals);
+    rate_change = compute_event_rate(*selection, option.treatment) - compute_event_rate(*selection, 0);
   }
-  const double nearest = round_to_double(count);
-  return nearest >= count ? nearest : std::nextafter(nearest, std::numeric_limits<double>::infinity());
+  return estimate_event_count(compute_size(*leaf.stratum, whole.totals), compute_event_rate(whole, 0), selection_size,
+                              rate_change);
 }
 
 bool has_estimates(const Settings& settings, const BudgetSelection& selection, uint32_t treatment) {
@@ -76,7 +77,7 @@ std::vector<LeafOption> list_options(const Settings& settings, const BudgetLeaf&
     }
   }
   if (settings.constraints->rate_column) {
-    for (LeafOption& option : options) option.event_count = estimate_event_count(leaf, option);
+    for (LeafOption& option : options) option.event_count = estimate_option_events(leaf, option);
   }
   return options;
 }
@@ -165,6 +166,13 @@ std::optional<LeafOption> restore_option(const Settings& settings, const BudgetL
 }
 
 }  // namespace
+
+double estimate_event_count(const Rational& leaf_size, const Rational& control_rate, const Rational& selection_size,
+                            const Rational& rate_change) {
+  const Rational count = leaf_size * control_rate + selection_size * rate_change;
+  const double nearest = round_to_double(count);
+  return nearest >= count ? nearest : std::nextafter(nearest, std::numeric_limits<double>::infinity());
+}
 
 uint32_t compute_selection_group_count(const Settings& settings, size_t leaf_count) {
   const size_t pair_count = leaf_count * settings.get_treatment_count();

@@ -28,6 +28,11 @@ struct BudgetLeaf {
   std::vector<BudgetSelection> selections;  // By ascending row count. The last is the whole leaf.
 };
 
+// Returns the events of a leaf if its selection gets a treatment whose rate exceeds the control's there by
+// `rate_change`, rounded up. Training and evaluation share this estimator, so that they agree on the same rows.
+double estimate_event_count(const Rational& leaf_size, const Rational& control_rate, const Rational& selection_size,
+                            const Rational& rate_change);
+
 // Returns G. Throws kRefused if the tree has too many leaves.
 uint32_t compute_selection_group_count(const Settings& settings, size_t leaf_count);
 
