@@ -128,6 +128,22 @@ def test_job_on_deleted_file_releases_memory_while_another_worker_restarts(deplo
     wait_until(restart_worker_and_check_job)
 
 
+def test_high_priority_job_on_absent_files_lets_other_job_run(deployment):
+    deployment.memory_limit = "256MiB"  # The bin edges of two jobs do not fit.
+    job, other_job = (deployment.generate_job(row_count=count, feature_count=1000) for count in (5000, 5001))
+    worker = deployment.start_worker(*FAST_TIMEOUTS)
+    job = pin_files(worker, job)
+    path = Path(job["input"]["paths"][0])
+    moved_path = path.rename(deployment.directory / "moved")
+    job_path = worker.submit_job(job, priority="high")
+    wait_until(lambda: worker.request_document(job_path)["state"] == "waiting")
+    worker.run_job(other_job)
+    # A starving job is promoted too, but only after 200 failure timeouts and many suspensions.
+    assert worker.log_path.read_text().count("an earlier one needs its memory") <= 2
+    moved_path.rename(path)
+    worker.wait_for_result(job_path)
+
+
 @pytest.mark.parametrize("mount_point", ["absent", "empty", "old_files", "dangling_link", "empty_partition"])
 def test_job_waits_for_mount_that_all_workers_lack(deployment, tmp_path, mount_point):
     substitute = tmp_path / "substitute"

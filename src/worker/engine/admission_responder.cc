@@ -118,13 +118,14 @@ void AdmissionResponder::answer_poll() {
 }
 
 void AdmissionResponder::set_rank(StoreSnapshot& snapshot, const JobRecord& record) {
-  // Jobs without input must not take turns ahead of others.
+  // A job without input must not take turns ahead of others, or suspend them. It regains its priority once it has run
+  // for the promotion duration.
   if (context_.participant.get_proposer().get_blocker().was_admitted && !context_.get_state().is_member())
     requeue_time_ms_ = get_unix_time_ms();
   const PlanPointer& plan = snapshot.latest_plan;
   const bool is_without_input = plan && plan->is_suspended() && !keeps_queue_position(plan);
   wire::QueueRank rank;
-  rank.set_priority(static_cast<uint32_t>(record.priority));
+  rank.set_priority(static_cast<uint32_t>(requeue_time_ms_ || is_without_input ? JobPriority::kLow : record.priority));
   rank.set_time_ms(
       std::max(record.submission_time_ms, requeue_time_ms_.value_or(is_without_input ? adoption_time_ms_ : 0)));
   merge_rank(*snapshot.job.mutable_rank(), rank);
