@@ -77,6 +77,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Small jobs beside a large one](small-jobs.md)
 - [Priorities, fair shares and one admission rule](scheduling.md)
 - [Shared scans](shared-scans.md)
+- [A working day: reuse, shared scans and priorities together](working-day.md)
 
 ## Reduction and placement
 
