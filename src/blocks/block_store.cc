@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "blocks/segment_file.h"
+#include "cache/adaptive_mutex.h"
 #include "cache/disk_space.h"
 #include "input/io/read_statistics.h"
 
@@ -312,7 +313,7 @@ void BlockStore::prefetch_block(BlockUsage& usage, const BlockKey& key, JobCache
 
 std::optional<uint64_t> BlockStore::use_block(BlockUsage& usage, const BlockKey& key) {
   const BlockId id = compute_block_id(key);
-  const std::lock_guard lock(mutex_);
+  const std::unique_lock lock = lock_adaptively(mutex_);
   const std::optional<BlockLocation> location = find_and_use(usage, id);
   return location ? std::optional<uint64_t>(location->entry.size) : std::nullopt;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <memory>
 #include <mutex>
 
@@ -29,7 +29,7 @@ class ResidentBlocks {
 
  private:
   mutable std::mutex mutex_;
-  std::map<RowRange, std::weak_ptr<const Buffer>> blocks_;
+  boost::container::flat_map<RowRange, std::weak_ptr<const Buffer>> blocks_;
 };
 
 }  // namespace exactsplit

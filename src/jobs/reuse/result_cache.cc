@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 #include <shared_mutex>
 
@@ -18,6 +18,13 @@ namespace {
 
 // The heap memory of one result in the index and in its batch.
 constexpr uint64_t kResultOverheadBytes = 256;
+
+struct DigestHash {
+  size_t operator()(const ResultDigest& digest) const { return compute_checksum({digest.data(), digest.size()}); }
+};
+
+template <typename Value>
+using DigestMap = boost::unordered_flat_map<ResultDigest, Value, DigestHash>;
 
 CacheKey get_batch_key(uint64_t batch_number, bool is_shared) {
   return {fmt::format("results/{}", batch_number), is_shared ? CacheScope::kWorker : CacheScope::kJob};
@@ -55,16 +62,22 @@ struct ResultCache::Index {
     uint64_t job_checksum = 0;
   };
 
+  struct Group {
+    uint64_t first_job_checksum = 0;
+    bool has_several_jobs = false;
+    DigestMap<Location> items;
+  };
+
   std::optional<Location> find_location(const ResultKey& key) {
     const std::shared_lock lock(mutex);
     const auto group = groups.find(key.group);
     if (group == groups.end()) return std::nullopt;
-    const auto item = group->second.find(key.item);
-    return item == group->second.end() ? std::nullopt : std::optional(item->second);
+    const auto item = group->second.items.find(key.item);
+    return item == group->second.items.end() ? std::nullopt : std::optional(item->second);
   }
 
   std::shared_mutex mutex;
-  std::map<ResultDigest, std::map<ResultDigest, Location>> groups;
+  DigestMap<Group> groups;
 };
 
 class ResultCache::StoredBatch {
@@ -82,9 +95,9 @@ class ResultCache::StoredBatch {
     for (const ResultKey& key : keys_) {
       const auto group = index_->groups.find(key.group);
       if (group == index_->groups.end()) continue;
-      const auto item = group->second.find(key.item);
-      if (item != group->second.end() && item->second.batch_number == number_) group->second.erase(item);
-      if (group->second.empty()) index_->groups.erase(group);
+      const auto item = group->second.items.find(key.item);
+      if (item != group->second.items.end() && item->second.batch_number == number_) group->second.items.erase(item);
+      if (group->second.items.empty()) index_->groups.erase(group);
     }
   }
 
@@ -144,9 +157,11 @@ ResultDigest ResultCache::compute_column_digest(const ManifestColumn& column) co
   return compute_group_digest(writer.take_bytes());
 }
 
-bool ResultCache::contains_group(const ResultDigest& group) const {
+bool ResultCache::contains_group(const ResultDigest& group, ResultOrigin origin) const {
   const std::shared_lock lock(index_->mutex);
-  return index_->groups.contains(group);
+  const auto entry = index_->groups.find(group);
+  return entry != index_->groups.end() && (origin == ResultOrigin::kAnyJob || entry->second.has_several_jobs ||
+                                           entry->second.first_job_checksum != job_checksum_);
 }
 
 std::optional<CachedResult> ResultCache::find_result(const ResultKey& key, ResultOrigin origin) const {
@@ -175,7 +190,9 @@ void ResultCache::insert_batch(const ResultBatch& batch) const {
   const std::scoped_lock lock(index_->mutex);
   for (size_t index = 0; index < locations.size(); ++index) {
     const ResultKey& key = batch.ends[index].first;
-    index_->groups[key.group][key.item] = locations[index];
+    Index::Group& group = index_->groups.try_emplace(key.group, Index::Group{job_checksum_}).first->second;
+    group.has_several_jobs |= group.first_job_checksum != job_checksum_;
+    group.items[key.item] = locations[index];
   }
 }
 

@@ -57,7 +57,8 @@ class ResultCache {
   [[nodiscard]] ResultDigest compute_group_digest(ByteView description) const;
   [[nodiscard]] ResultDigest compute_column_digest(const ManifestColumn& column) const;
 
-  [[nodiscard]] bool contains_group(const ResultDigest& group) const;
+  // Returns false only if find_result would find no item of `group`.
+  [[nodiscard]] bool contains_group(const ResultDigest& group, ResultOrigin origin) const;
   // Erases the batch of a corrupt result, and returns nothing.
   [[nodiscard]] std::optional<CachedResult> find_result(const ResultKey& key, ResultOrigin origin) const;
 

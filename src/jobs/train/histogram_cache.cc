@@ -43,7 +43,8 @@ HistogramCache::HistogramCache(const HistogramCacheInput& input)
     : input_(input),
       results_(input.source.get_context()),
       min_parent_rows_(compute_min_parent_rows(input.source.get_context().job->settings, input.columns)),
-      node_digests_(input.tree.size()) {
+      node_digests_(input.tree.size()),
+      parents_(input.columns.size()) {
   for (const ManifestColumn* column : input.columns) column_digests_.push_back(results_.compute_column_digest(*column));
   NodeDigests digests(results_, input.tree);
   const std::string sample = describe_sample(input.source);
@@ -71,7 +72,13 @@ HistogramCache::HistogramCache(const HistogramCacheInput& input)
 
 HistogramCache::~HistogramCache() {
   if (results_.is_shared()) return;
-  for (const auto& [key, parent] : parents_) results_.erase_batch(parent.batch_number);
+  std::optional<uint64_t> erased_number;
+  for (const ColumnParents& column : parents_) {
+    for (const auto& [node_index, parent] : column.results) {
+      if (std::exchange(erased_number, parent.batch_number) != parent.batch_number)
+        results_.erase_batch(parent.batch_number);
+    }
+  }
 }
 
 ClaimedHistograms HistogramCache::list_histograms() const {
@@ -170,18 +177,23 @@ bool HistogramCache::pin_parent(size_t column_index, uint32_t node_index) {
   if (input_.tree[node_index].row_count < min_parent_rows_) return false;
   std::optional<CachedResult> parent = find_parent(column_index, node_index);
   const uint64_t max_bytes = input_.source.get_context().cluster.cache_bytes / kPinnedCacheDivisor;
-  const std::scoped_lock lock(mutex_);
-  if (parents_.contains({column_index, node_index})) return true;
-  if (!parent || pinned_bytes_ + parent->content.size() > max_bytes) return false;
-  pinned_bytes_ += parent->content.size();
-  parents_.emplace(std::pair(column_index, node_index), *std::move(parent));
+  ColumnParents& column = parents_[column_index];
+  const std::scoped_lock lock(column.mutex);
+  if (column.results.contains(node_index)) return true;
+  if (!parent) return false;
+  if ((pinned_bytes_ += parent->content.size()) > max_bytes) {
+    pinned_bytes_ -= parent->content.size();
+    return false;
+  }
+  column.results.emplace(node_index, *std::move(parent));
   return true;
 }
 
 ByteView HistogramCache::get_parent(size_t column_index, uint32_t node_index) const {
-  const std::scoped_lock lock(mutex_);
-  const auto entry = parents_.find({column_index, node_index});
-  if (entry == parents_.end()) {
+  const ColumnParents& column = parents_[column_index];
+  const std::scoped_lock lock(column.mutex);
+  const auto entry = column.results.find(node_index);
+  if (entry == column.results.end()) {
     throw_internal("cannot subtract from the histogram of column {:?}, node_index={}: this worker has not pinned it",
                    input_.columns[column_index]->name, node_index);
   }

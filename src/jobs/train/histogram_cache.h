@@ -1,7 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <boost/container/flat_map.hpp>
 #include <cstdint>
-#include <map>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -76,6 +77,11 @@ class HistogramCache {
   [[nodiscard]] ByteView get_parent(size_t column_index, uint32_t node_index) const;
 
  private:
+  struct ColumnParents {
+    mutable std::mutex mutex;
+    boost::container::flat_map<uint32_t, CachedResult> results;  // By node.
+  };
+
   [[nodiscard]] std::optional<CachedResult> find_node(size_t column_index, uint32_t node_index,
                                                       ResultOrigin origin) const;
   [[nodiscard]] std::optional<CachedResult> find_parent(size_t column_index, uint32_t node_index) const;
@@ -86,9 +92,8 @@ class HistogramCache {
   std::vector<ResultDigest> column_digests_;
   std::vector<std::optional<ResultDigest>> node_digests_;
   bool needs_lookup_ = false;
-  mutable std::mutex mutex_;
-  std::map<std::pair<size_t, uint32_t>, CachedResult> parents_;  // By column and node.
-  uint64_t pinned_bytes_ = 0;
+  std::vector<ColumnParents> parents_;  // By column.
+  std::atomic<uint64_t> pinned_bytes_ = 0;
 };
 
 }  // namespace exactsplit

@@ -73,7 +73,8 @@ void HistogramStep::look_up_histograms(const TileTask& task, TileLookup& lookup)
   const Range columns = tiles_[task.tile_index].columns;
   std::unique_ptr<TileFinalizer> finalizer;
   for (uint32_t column_index = columns.begin; column_index < columns.end; ++column_index) {
-    if (!cache_.get_results().contains_group(cache_.get_column_digest(column_index))) continue;
+    if (!cache_.get_results().contains_group(cache_.get_column_digest(column_index), ResultOrigin::kOtherJobs))
+      continue;
     size_t next_part = parts.get_first_node_part(column_index);
     for (const SiblingSet& siblings : get_sibling_sets(task.tile_index)) {
       for (const ScoredNode& node : siblings.scored_nodes) {

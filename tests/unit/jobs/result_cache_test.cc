@@ -50,7 +50,17 @@ TEST_F(ResultCacheTest, ForgetsACorruptResult) {
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): as a memory error would.
   const_cast<char&>(results_.find_result(key, ResultOrigin::kAnyJob).value().content.front()) ^= 1;
   EXPECT_FALSE(results_.find_result(key, ResultOrigin::kAnyJob));
-  EXPECT_FALSE(results_.contains_group(key.group));
+  EXPECT_FALSE(results_.contains_group(key.group, ResultOrigin::kAnyJob));
+}
+
+TEST_F(ResultCacheTest, ReportsGroupOfOtherJobsOnlyAfterOneHasInsertedIntoIt) {
+  const ResultKey key = insert_result(results_, "a");
+  const TestJob other_job(cache_, "c");
+  const ResultCache other_results(other_job.context);
+  EXPECT_FALSE(results_.contains_group(key.group, ResultOrigin::kOtherJobs));
+  EXPECT_TRUE(other_results.contains_group(key.group, ResultOrigin::kOtherJobs));
+  insert_result(other_results, "a");
+  EXPECT_TRUE(results_.contains_group(key.group, ResultOrigin::kOtherJobs));
 }
 
 TEST_F(ResultCacheTest, EvictsTheLeastRecentlyUsedResultThatIsNotPinned) {
@@ -64,7 +74,7 @@ TEST_F(ResultCacheTest, EvictsTheLeastRecentlyUsedResultThatIsNotPinned) {
     EXPECT_LE(cache_.get_statistics().memory_bytes, 8 << 20);
   }
   EXPECT_TRUE(results_.find_result(pinned_key, ResultOrigin::kAnyJob));
-  EXPECT_FALSE(results_.contains_group(unused_key.group));
+  EXPECT_FALSE(results_.contains_group(unused_key.group, ResultOrigin::kAnyJob));
 }
 
 TEST_F(ResultCacheTest, KeepsAThirdOfTheCacheFromBuffersButNotFromReservations) {
@@ -72,7 +82,8 @@ TEST_F(ResultCacheTest, KeepsAThirdOfTheCacheFromBuffersButNotFromReservations) 
   for (size_t index = 0; index < keys.size(); ++index)
     keys[index] = insert_result(results_, std::to_string(index), 1 << 20);
   const auto count_results = [&] {
-    return std::ranges::count_if(keys, [&](const ResultKey& key) { return results_.contains_group(key.group); });
+    return std::ranges::count_if(
+        keys, [&](const ResultKey& key) { return results_.contains_group(key.group, ResultOrigin::kAnyJob); });
   };
   EXPECT_EQ(count_results(), 7);
   for (int index = 0; index < 20; ++index) {
