@@ -114,3 +114,49 @@ the bins of the cells without targets, and the candidates were patched. With AVX
 **What remains,** in ns a cell of a root pass from Snappy with AVX2: binning 0.50, counting 0.41, the copy from the page cache 0.30, Snappy and copies 0.39,
 sorting 0.20, the fingerprint 0.15, packing 0.08 and nulls 0.08. Freezing adds two passes of 0.74. A level-by-level job gains nothing from the sort, and it is
 the largest cost that 0.5.0 does not have. With zstd and AVX-512, libzstd takes 4.4 of about 10.
+
+## Third attempt
+
+Times in this section are from 8 vCPUs of a Zen 5 whose other cores were overloaded, unless stated. Digests were equal in all runs.
+
+### The regression in one process
+
+The kernels were not the cause: selecting and counting took as long as in 0.5.0. Two kinds of bookkeeping were, and both get worse with more threads.
+
+| Cause | Share | Change |
+|---|---|---|
+| Each pass built three keys for a block, and took the cache's and the store's locks for them | 10% of a search from cached bins | `ResidentBlocks` keeps weak references by column, so a job looks a block up in one pass only |
+| The lookup round searched the job's own histograms for those of other jobs, and pinned all parents under one mutex | About 24 ms before the last level | A group records whether another job has inserted into it. The index is hashed, and each column has its own mutex |
+
+3M x 600 from cached bins, with AVX2 and without reuse. Medians of four searches, in milliseconds. The changes were not timed apart.
+
+| Level | 0 | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 166 | 115 | 112 | 108 | 89 | 59 |
+| Before | 162 | 115 | 123 | 126 | 128 | 97 |
+| After | 182 | 113 | 113 | 114 | 103 | 69 |
+
+What remains is the parents' checksums, the sort (4% of a first search's CPU time), and about 30 ms more at exit, where one thread frees the cache's entries.
+
+Turning `reuse_histograms` off for a temporary worker's only job gained nothing that the noise let us see, so it stays on. A refuted guess would lose its parents without it.
+A temporary worker now keeps a stopped cluster's block in memory from its second read. That was not timed.
+
+### Deciding before the first spill
+
+A disk of 2.5 GB/s supplies a bin in 0.5 ns, and all threads of the machine share it. Temporary workers are all on one machine, so they know that thread count.
+A column whose first read took less for each cell, which is 8 ns with 16 threads, is never spilled. It also gets no memory if the other columns fill that.
+
+| Ns a cell of a column's first read, with counting | 10% | 25% | Median | 75% | 95% |
+|---|---|---|---|---|---|
+| Snappy | 1.8 | 3.1 | 3.9 | 4.7 | 8.4 |
+| zstd | 2.5 | 7.8 | 13.8 | 18.3 | 24.8 |
+
+So the costs of zstd columns differ tenfold, and the bypass by waits had chosen among them at random. Three alternating runs on 4 workers x 2 threads at 512 MiB, in seconds:
+
+| Job | 0.5.0 | After |
+|---|---|---|
+| 3M x 600, Snappy | 5.2, 4.8, 4.3 | 3.9, 3.0, 3.6 |
+| 2.25M x 600, zstd | 4.2, 3.9, 5.0 | 3.8, 3.7, 5.1 |
+
+**zstd cannot reach 1.5x this way.** In one process, libzstd takes 5.0 ns a cell in both programs, half in Huffman decoding and half in sequences, which is 37% of the
+job's CPU time. The copy from the page cache adds 1.0 and binning 1.1. Reusing the context saved 1.3 ns. The later levels wait for the disk in both programs.

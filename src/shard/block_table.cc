@@ -219,7 +219,8 @@ SharedBuffer BlockTable::insert_block(const Piece& piece, const BlockColumn& col
   SharedBuffer kept = is_small_
                           ? context_.cache->insert_buffer(get_memory_key(key), std::move(content), SpillPolicy::kNever)
                           : context_.blocks->insert_block(key, std::move(content));
-  set_resident_block(column, piece.rows, is_complete, kept);
+  // On other workers the next pass looks the block up, which repeats a write that was omitted.
+  if (context_.blocks->is_worker_temporary()) set_resident_block(column, piece.rows, is_complete, kept);
   return kept;
 }
 

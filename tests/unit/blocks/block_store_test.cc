@@ -240,6 +240,19 @@ TEST_P(BlockStoreTest, TemporaryWorkerLeavesFilesOnlyAfterPreparation) {
   EXPECT_EQ(restart_and_scan("s", 5), 5);
 }
 
+TEST_P(BlockStoreTest, TemporaryWorkerKeepsBlockInMemoryFromSecondRead) {
+  EXPECT_EQ(restart_and_scan("s", 1), 0);
+  options_.is_temporary = true;
+  TestWorker worker(options_, /*cache_bytes=*/8 * kMebibyte);
+  TestJob job(worker);
+  const BlockKey key = create_key("s", 0);
+  EXPECT_TRUE(job.find_block(key));
+  const bool is_direct_io = GetParam() == 0;
+  EXPECT_EQ(job.blocks.is_block_in_memory(key), is_direct_io);
+  EXPECT_TRUE(job.find_block(key));
+  EXPECT_TRUE(job.blocks.is_block_in_memory(key));
+}
+
 TEST_P(BlockStoreTest, DropsOnlyBlocksOfOneInput) {
   {
     TestWorker worker(options_);
