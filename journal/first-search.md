@@ -117,11 +117,11 @@ the largest cost that 0.5.0 does not have. With zstd and AVX-512, libzstd takes 
 
 ## Third attempt
 
-Times in this section are from 8 vCPUs of a Zen 5 whose other cores were overloaded, unless stated. Digests were equal in all runs.
+Times in this section are from 8 vCPUs of a Zen 5 whose other cores and disk were overloaded. Digests were equal in all runs.
 
 ### The regression in one process
 
-The kernels were not the cause: selecting and counting took as long as in 0.5.0. Two kinds of bookkeeping were, and both get worse with more threads.
+The kernels were not the cause: selecting and counting took as long as in 0.5.0. Two kinds of bookkeeping were, and both contend for locks.
 
 | Cause | Share | Change |
 |---|---|---|
@@ -151,12 +151,16 @@ A column whose first read took less for each cell, which is 8 ns with 16 threads
 | Snappy | 1.8 | 3.1 | 3.9 | 4.7 | 8.4 |
 | zstd | 2.5 | 7.8 | 13.8 | 18.3 | 24.8 |
 
-So the costs of zstd columns differ tenfold, and the bypass by waits had chosen among them at random. Three alternating runs on 4 workers x 2 threads at 512 MiB, in seconds:
+So the costs of zstd columns differ tenfold, and the bypass by waits ignores that. Three alternating runs on 4 workers x 2 threads at 512 MiB, in seconds:
 
 | Job | 0.5.0 | After |
 |---|---|---|
 | 3M x 600, Snappy | 5.2, 4.8, 4.3 | 3.9, 3.0, 3.6 |
 | 2.25M x 600, zstd | 4.2, 3.9, 5.0 | 3.8, 3.7, 5.1 |
+| 12M x 600, Snappy, on 8 workers x 1 thread at 1 GiB | 10.9, 10.0, 10.3 | 9.5, 9.0, 9.9 |
+
+The last job took 66 CPU seconds instead of 47, and was bound by its 8 cores instead of the disk. Nothing was timed on 16 idle cores, where it should gain more.
+The disk's rate is an assumption that was not tuned, and a much faster disk would make some of these bypasses a loss.
 
 **zstd cannot reach 1.5x this way.** In one process, libzstd takes 5.0 ns a cell in both programs, half in Huffman decoding and half in sequences, which is 37% of the
 job's CPU time. The copy from the page cache adds 1.0 and binning 1.1. Reusing the context saved 1.3 ns. The later levels wait for the disk in both programs.

@@ -181,7 +181,7 @@ bool HistogramCache::pin_parent(size_t column_index, uint32_t node_index) {
   const std::scoped_lock lock(column.mutex);
   if (column.results.contains(node_index)) return true;
   if (!parent) return false;
-  if ((pinned_bytes_ += parent->content.size()) > max_bytes) {
+  if (pinned_bytes_.fetch_add(parent->content.size()) + parent->content.size() > max_bytes) {
     pinned_bytes_ -= parent->content.size();
     return false;
   }
