@@ -119,7 +119,8 @@ std::string describe_evaluated_rows(const EvaluationView& evaluation) {
 std::string describe_training_overlap(const std::string& overlap) {
   if (overlap == "none") return "are a holdout: the input has the training rows, and the filter excludes them";
   if (overlap == "hidden_files") {
-    return "cannot be compared with the training files, which only the training job's user or an admin sees";
+    return "cannot be compared with the training files, because the training job was removed or the token may not see "
+           "it";
   }
   if (overlap == "disjoint_filters") {
     return "are not verified as a holdout: the policy's filter does not select the training rows from this input, so "

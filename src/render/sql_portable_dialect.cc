@@ -167,7 +167,7 @@ std::string PortableSqlDialect::format_number_category(const Cell& cell, const C
 }
 
 std::string PortableSqlDialect::format_undeclared_category(const Cell& cell, const CellRules& rules) const {
-  const std::string category =
+  std::string category =
       fmt::format(kUndeclaredCategoryFormat, fmt::arg("value", cell.value),
                   fmt::arg("is_text", format_type_test(cell, {SqlType::kText, SqlType::kBoolean, SqlType::kInteger})),
                   fmt::arg("text", rules.normalizes_categories ? format_normalized_text(cell.text) : cell.text),

@@ -166,3 +166,15 @@ def test_store_of_earlier_release_keeps_its_result_and_unfinished_jobs(tmp_path,
 def test_refuses_invalid_options(deployment, options, message):
     result = run_command("gc", "--store", deployment.store, *options, exit_code=2, env=deployment.environment)
     assert message in result.stderr
+
+
+def test_improvement_test_is_refused_after_training_job_is_removed(deployment, tmp_path):
+    worker = deployment.start_worker()
+    job = deployment.generate_job("--files", 2)
+    paths = [tmp_path / "old.json", tmp_path / "new.json"]
+    paths[0].write_bytes(worker.run_job(job | {"tree": {"max_depth": 0}}))
+    paths[1].write_bytes(worker.run_job(job))
+    assert run_gc(deployment, worker, kinds=["succeeded-jobs"])["succeeded-jobs"] == 2
+    arguments = [*paths, min(Path(job["input"]["paths"][0]).iterdir()), "--require-improvement"]
+    process = run_command("diff", *arguments, "--cluster", worker.address, exit_code=2, env=deployment.environment)
+    assert "the training job was removed" in process.stderr

@@ -62,10 +62,12 @@ std::vector<Json> list_jobs_of_policy(ClusterClient& client, const Policy& polic
   return statuses;
 }
 
-bool has_hidden_training_job(ClusterClient& client, const Policy& policy) {
+// Without `has_visible_job`, any job in the index was removed or is hidden.
+bool has_hidden_training_job(ClusterClient& client, const Policy& policy, bool has_visible_job) {
   const std::string digest = compute_sha256(encode_policy(policy));
-  return std::ranges::any_of(fetch_store_evidence(client, policy, digest).entries,
-                             [&](const PolicyEntry& entry) { return entry.digest == digest && entry.job_id.empty(); });
+  return std::ranges::any_of(fetch_store_evidence(client, policy, digest).entries, [&](const PolicyEntry& entry) {
+    return entry.digest == digest && (entry.job_id.empty() || !has_visible_job);
+  });
 }
 
 // `verify` cites an inventory and names its reader version, which few other jobs do. Up to release 0.4.1, nothing else
@@ -151,7 +153,8 @@ std::string compare_training_files(ClusterClient& client, const Json& status, co
   std::set<std::string> inventory_digests;
   for (const Json& training_status : list_jobs_of_policy(client, policy, kRecentJobCount))
     inventory_digests.insert(fetch_inventory_digest(client, training_status));
-  std::string overlap = has_hidden_training_job(client, policy) ? "hidden_files" : "unknown";
+  std::string overlap =
+      has_hidden_training_job(client, policy, !inventory_digests.empty()) ? "hidden_files" : "unknown";
   if (inventory_digests.empty()) return overlap;
   const Json inventory = fetch_inventory(client, fetch_inventory_digest(client, status));
   const std::set<Json> files = list_file_identities(inventory, /*is_training_input=*/false);

@@ -48,8 +48,10 @@ nlohmann::json compare_values(const DiffOptions& options, JobRequest request, co
 
 void require_improvement(const nlohmann::json& result) {
   if (result.at("training_overlap") == "hidden_files") {
-    throw_refused("cannot test for an improvement: for the new policy, the rows {}; use one of their tokens",
-                  describe_training_overlap("hidden_files"));
+    throw_refused(
+        "cannot test for an improvement: for the new policy, the rows {}; use the token of its user or an admin, or "
+        "train again",
+        describe_training_overlap("hidden_files"));
   }
   if (may_have_training_rows(result)) {
     throw_refused(
