@@ -529,6 +529,7 @@ components:
             outcome: {type: object, description: "evaluate, and diff with value: {column, resolution}, which replaces the policy's label or outcome"}
             costs: {type: object, description: "evaluate, and diff with value: each treatment's cost, for an outcome"}
             propensity_column: {type: string, description: "evaluate, and diff with value: the probability of each row's treatment"}
+            subject_column: {type: string, description: "evaluate, and diff with value: identifies customers with several rows. It replaces the policy's"}
             weight_column: {type: string, description: "evaluate, and diff with value: each row's sampling weight"}
             value: {type: boolean, default: false, description: "diff: also estimate the difference in value"}
             curves: {type: boolean, default: false, description: "evaluate: add each cutoff's curve"}

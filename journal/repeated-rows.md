@@ -34,6 +34,7 @@ exclude an identifier by habit. The rule's first catch was the fault test of `in
 
 ## Limits
 
+- A later [design effect](subjects.md) lets a job keep all rows.
 - `run` does not check. `evaluate`, `report` and `diff --value` do, [by a narrower rule](inferred-checks.md).
 - The profile rounds integers beyond 2^53, so only the second rule applies to them.
 - Training on one month and evaluating on another passes as a holdout if the evaluated input lacks the training rows.

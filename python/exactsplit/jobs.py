@@ -19,6 +19,7 @@ COLUMN_KEYS = {
     "column",
     "weight_column",
     "propensity_column",
+    "subject_column",
     "feature",
     "features",
     "categorical",

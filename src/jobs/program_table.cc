@@ -145,8 +145,9 @@ void check_numeric_types(const Job& job) {
 void check_types_are_used(const Settings& settings) {
   for (const auto& [column, type] : settings.types) {
     if (settings.reads_column(column)) continue;
-    throw_refused("invalid job at {}: unknown key; expected a feature, score, strata, checked or filter column",
-                  append_json_key("$.types", column));
+    throw_refused(
+        "invalid job at {}: unknown key; expected a feature, score, strata, subject, checked or filter column",
+        append_json_key("$.types", column));
   }
 }
 

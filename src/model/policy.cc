@@ -142,7 +142,10 @@ Bytes encode_policy(const Policy& policy) {
                         encode_canonical_json(convert_allocation_to_json(*policy.allocation, policy)));
   text += R"("cutoffs":[)";
   append_elements(policy.cutoffs, settings, text);
-  text += fmt::format(R"(],{}"format":{},"manifest":{},"nodes":[)", filtered_row_count, settings.format,
+  text += "],";
+  if (settings.treatment.subject_column)
+    text += fmt::format(R"("design_effect":"{}",)", format_rational(settings.treatment.design_effect));
+  text += fmt::format(R"({}"format":{},"manifest":{},"nodes":[)", filtered_row_count, settings.format,
                       quote_text(policy.manifest));
   append_elements(policy.nodes, settings, text);
   text += fmt::format(R"(],"row_count":{},"settings":{}}})", policy.row_count,

@@ -214,18 +214,31 @@ Allocation parse_allocation(const JsonField& field, const Policy& policy) {
   return allocation;
 }
 
+void read_design_effect(const JsonField& root, TreatmentSettings& treatment) {
+  if (!treatment.subject_column) {
+    if (const auto field = root.find_member("design_effect"))
+      field->throw_invalid("requires $.settings.treatment.subject_column");
+    return;
+  }
+  const JsonField field = root.get_member("design_effect");
+  treatment.design_effect = parse_rational_field(field);
+  if (treatment.design_effect < 1 || treatment.design_effect > kMaxDesignEffect)
+    field.throw_unexpected(fmt::format("a value from 1 to {}", kMaxDesignEffect));
+}
+
 }  // namespace
 
 Policy parse_policy(ByteView bytes) {
   const nlohmann::json document = parse_strict_json(bytes, "policy");
   const JsonField root(document, "policy");
   const auto format = static_cast<uint32_t>(root.get_member("format").get_integer(1, kLatestResultFormat));
-  root.check_keys(
-      {"format", "manifest", "row_count", "filtered_row_count", "settings", "nodes", "cutoffs", "allocation"});
+  root.check_keys({"format", "manifest", "row_count", "filtered_row_count", "settings", "nodes", "cutoffs",
+                   "allocation", "design_effect"});
   Policy policy{.manifest = root.get_member("manifest").get_string(),
                 .row_count = root.get_member("row_count").get_integer(0),
                 .settings = parse_policy_settings(root.get_member("settings"), format)};
   if (!policy.settings.filter.empty()) policy.filtered_row_count = root.get_member("filtered_row_count").get_integer(0);
+  read_design_effect(root, policy.settings.treatment);
   policy.nodes = parse_nodes(root.get_member("nodes"), policy.settings);
   policy.cutoffs = parse_policy_cutoffs(root.get_member("cutoffs"), policy);
   if (policy.settings.constraints) {

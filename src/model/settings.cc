@@ -115,7 +115,7 @@ bool Settings::is_value_column(std::string_view column) const {
 
 bool Settings::reads_column(std::string_view column) const {
   return is_value_column(column) || std::ranges::binary_search(treatment.check_columns, column) ||
-         std::ranges::count(filter, column, &FilterCondition::column) > 0;
+         treatment.subject_column == column || std::ranges::count(filter, column, &FilterCondition::column) > 0;
 }
 
 const ColumnType& Settings::get_type(std::string_view column) const {

@@ -22,6 +22,7 @@ inline constexpr uint32_t kMaxTreeDepth = 20;
 inline constexpr uint32_t kMaxRunnerUpCount = 16;
 inline constexpr uint32_t kMaxStratumCount = 256;
 inline constexpr uint32_t kMaxInValueCount = 1000;
+inline constexpr uint32_t kMaxDesignEffect = 10'000'000;
 inline constexpr uint32_t kLatestResultFormat = 2;
 
 enum class Criterion { kEuclidean, kChiSquared, kKl, kPayoff, kGini, kDeltaDeltaP, kInteraction, kAuto };
@@ -50,9 +51,12 @@ struct TreatmentSettings {
   std::optional<std::string> column;          // Absent if the job has no treatment.
   std::vector<std::string> values = {"all"};  // Normalized text, control first.
   bool check_balance = true;
-  std::optional<std::string> strata;       // The column within whose values the treatments were randomized.
-  std::vector<std::string> check_columns;  // Checked for confounding, but never split on. In UTF-8 byte order.
-  std::vector<std::string> after_columns;  // Recorded after the treatment, so never checked. In UTF-8 byte order.
+  std::optional<std::string> strata;          // The column within whose values the treatments were randomized.
+  std::vector<std::string> check_columns;     // Checked for confounding, but never split on. In UTF-8 byte order.
+  std::vector<std::string> after_columns;     // Recorded after the treatment, so never checked. In UTF-8 byte order.
+  std::optional<std::string> subject_column;  // Rows with the same value in it may be dependent.
+  // The factor on every variance (docs/subjects.md). It is no key of a job: a step computes it from subject_column.
+  Rational design_effect = 1;
 };
 
 struct TreeSettings {
@@ -182,7 +186,7 @@ struct Settings {
   [[nodiscard]] const FixedNode* find_fixed_node(uint32_t id, const std::optional<std::string>& stratum) const;
   // Returns whether `column` is a feature, a score or the strata column.
   [[nodiscard]] bool is_value_column(std::string_view column) const;
-  // Returns whether `column` is a value, checked or filter column.
+  // Returns whether `column` is a value, checked, subject or filter column.
   [[nodiscard]] bool reads_column(std::string_view column) const;
   // Returns the column's entry of missing_values, or else, if is_value_column, the entry "*".
   [[nodiscard]] std::span<const std::string> get_missing_values(std::string_view column) const;

@@ -218,8 +218,8 @@ LabelSettings parse_label(const JsonField& field) {
 }
 
 TreatmentSettings parse_treatment(const JsonField& field, const Settings& settings) {
-  field.check_keys(
-      {"column", "values", "check_balance", "strata", "check_columns", "after_columns", "costs", "propensity_column"});
+  field.check_keys({"column", "values", "check_balance", "strata", "check_columns", "after_columns", "costs",
+                    "propensity_column", "subject_column"});
   const JsonField column = field.get_member("column");
   if (column.get_string() == settings.label.column) column.throw_unexpected("a column other than the label column");
   TreatmentSettings treatment{.column = column.get_string(), .values = {}};
@@ -243,6 +243,12 @@ TreatmentSettings parse_treatment(const JsonField& field, const Settings& settin
     if (treatment.strata == settings.label.column || treatment.strata == treatment.column) {
       strata->throw_unexpected("a column other than the label and treatment columns");
     }
+  }
+  if (const auto subject = field.find_member("subject_column")) {
+    require_format_2(*subject, settings);
+    treatment.subject_column = subject->get_string();
+    if (treatment.subject_column == settings.label.column || treatment.subject_column == treatment.column)
+      subject->throw_unexpected("a column other than the label and treatment columns");
   }
   if (const auto columns = field.find_member("check_columns")) {
     require_format_2(*columns, settings);

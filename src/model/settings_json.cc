@@ -182,6 +182,7 @@ nlohmann::json convert_settings_to_json(const Settings& settings) {
   }
   for (const auto& cutoff : settings.cutoffs) document["cutoffs"].push_back(convert_cutoff_to_json(cutoff, settings));
   if (treatment.strata) document["treatment"]["strata"] = *treatment.strata;
+  if (treatment.subject_column) document["treatment"]["subject_column"] = *treatment.subject_column;
   if (!treatment.check_columns.empty()) document["treatment"]["check_columns"] = treatment.check_columns;
   if (!treatment.after_columns.empty()) document["treatment"]["after_columns"] = treatment.after_columns;
   if (!settings.missing_values.empty()) document["missing_values"] = settings.missing_values;

@@ -22,8 +22,9 @@ std::optional<JsonField> find_treatment_member(const JsonField& root, std::strin
 // A weight or propensity may depend on the outcome or the treatment, so a policy must not use it.
 void check_factor_column(const JsonField& field, const Settings& settings) {
   const std::string& name = field.get_string();
-  if (name == settings.label.column || name == settings.treatment.column || settings.is_value_column(name) ||
-      settings.types.contains(name) || settings.sums->weight_column == settings.sums->propensity_column) {
+  if (name == settings.label.column || name == settings.treatment.column || name == settings.treatment.subject_column ||
+      settings.is_value_column(name) || settings.types.contains(name) ||
+      settings.sums->weight_column == settings.sums->propensity_column) {
     field.throw_unexpected("a column without another role in the job, except in $.input.filter, and not in $.types");
   }
 }

@@ -62,6 +62,11 @@ std::string render_summary(const Policy& policy) {
     text += fmt::format("Treatment  {}: {} (the first is the control)\n", format_name(*settings.treatment.column),
                         fmt::join(std::views::transform(settings.treatment.values, format_name), ", "));
   }
+  if (settings.treatment.subject_column) {
+    text +=
+        fmt::format("Subjects   {}: every variance is multiplied by {}\n",
+                    format_name(*settings.treatment.subject_column), round_to_double(settings.treatment.design_effect));
+  }
   if (settings.treatment.strata) text += fmt::format("Strata     {}\n", format_name(*settings.treatment.strata));
   return text;
 }

@@ -26,6 +26,10 @@ std::string describe_randomization(const nlohmann::json& result, const Settings&
   if (settings.treatment.strata) text += " within each value of " + format_name(*settings.treatment.strata);
   if (result.contains("/roles/propensity_column"_json_pointer)) text += " with the logged propensities";
   text += ", which no check can prove.";
+  if (result.contains("subject_column")) {
+    text += fmt::format(" Rows with the same {} may be dependent, so every variance is multiplied by {}.",
+                        format_name(result.value("subject_column", "")), result.at("design_effect").get<double>());
+  }
   std::vector<std::string> names = result.at("checked_columns");
   // A reader expects the features to be checked, so the other columns are named first.
   std::ranges::stable_partition(

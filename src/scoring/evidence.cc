@@ -45,11 +45,11 @@ Rational compute_mean_payoff(const Settings& settings, TotalsView totals, uint32
 Rational compute_difference_variance(const Settings& settings, TotalsView totals, std::array<uint32_t, 2> treatments) {
   if (settings.sums) {
     const std::vector<Rational> variances = compute_value_variances(settings, totals);
-    return variances[treatments[0]] + variances[treatments[1]];
+    return settings.treatment.design_effect * (variances[treatments[0]] + variances[treatments[1]]);
   }
   return sum_variances<Rational>(settings, totals.counts, treatments, [&](uint32_t treatment) -> Rational {
     const Rational spread = compute_payoff_spread(settings.payoffs, treatment);
-    return spread * spread;
+    return settings.treatment.design_effect * spread * spread;
   });
 }
 
@@ -58,7 +58,8 @@ EvidenceRule::EvidenceRule(const Settings& settings, Rational squared_z_score)
       squared_z_score_(std::move(squared_z_score)),
       payoffs_(estimate_payoffs(settings.payoffs, settings.payoffs[0][0])),
       variance_weights_(estimate_payoff_spreads(settings.payoffs)) {
-  for (double& weight : variance_weights_) weight *= weight * squared_z_score_.get_d();
+  const Rational factor = squared_z_score_ * settings.treatment.design_effect;
+  for (double& weight : variance_weights_) weight *= weight * factor.get_d();
 }
 
 bool EvidenceRule::beats_treatment(TotalsView totals, uint32_t challenger, uint32_t incumbent) const {

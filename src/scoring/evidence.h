@@ -30,7 +30,7 @@ class EvidenceRule {
   const Settings& settings_;
   Rational squared_z_score_;
   PayoffTable<Estimate> payoffs_;
-  std::vector<double> variance_weights_;  // By treatment: (z times the payoff spread)^2.
+  std::vector<double> variance_weights_;  // By treatment: the design effect times (z times the payoff spread)^2.
 };
 
 }  // namespace exactsplit

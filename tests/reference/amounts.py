@@ -106,7 +106,7 @@ class SumSearch(Search):
         if difference <= 0:
             return False
         variances = self.compute_mean_variances(counts)
-        return difference**2 > squared_z_score * (variances[challenger] + variances[incumbent])
+        return difference**2 > squared_z_score * self.design_effect * (variances[challenger] + variances[incumbent])
 
     def compute_interaction(self, left: np.ndarray, right: np.ndarray) -> Fraction:
         if self.variance_prior == 0:
@@ -164,7 +164,7 @@ class SumSearch(Search):
         root = self.count_rows(rows)
         shares = np.ones(len(root), object) if "propensity_column" in self.settings["treatment"] else root[:, 2]
         shares = shares * Fraction(1, sum(shares))
-        excess = Fraction(-60)
+        excess = -60 * self.design_effect
         for totals in self.sum_groups(groups, groups.max() + 1, rows):
             if count_total_rows(totals):
                 variances = np.maximum(totals[:, 3], shares * totals[:, 2].sum() * root[:, 3] / root[:, 2])
@@ -172,7 +172,7 @@ class SumSearch(Search):
                 variances += totals[:, :2].sum(1) ** 2 * has_weights(self.settings)
                 d, h = totals[:, 2] / shares, shares**2 / variances
                 term = sum(h * d * d) - sum(h * d) ** 2 / sum(h)
-                excess += Fraction(math.floor(term * 2**16), 2**16) - 2 * (len(root) - 1)
+                excess += Fraction(math.floor(term * 2**16), 2**16) - 2 * (len(root) - 1) * self.design_effect
         return max(excess, Fraction(0))
 
     def check_balance(self, column_name: str, selected: np.ndarray, total: np.ndarray) -> None:

@@ -18,6 +18,7 @@ from filters import filter_tables, normalize_condition
 from fingerprint import compute_fingerprint
 from search import Document, Search
 from strata import Stratum, create_strata
+from subjects import compute_design_effect
 
 CONSTRAINT_DEFAULTS = {
     "min_selected_fraction": 0,
@@ -154,6 +155,7 @@ def compute_policy(
             label["column"],
             treatment["column"],
             treatment.get("strata"),
+            treatment.get("subject_column"),
             settings.get("weight_column"),
             treatment.get("propensity_column"),
         }
@@ -197,11 +199,15 @@ def compute_policy(
     tolerance = 1e-7 * float(max(1, abs(payoffs).max()))
     if settings["tree"] and settings["tree"]["criterion"] in ("auto", "chi_squared", "interaction"):
         tolerance = max(tolerance, 1e-3)  # Their weights amplify rounding errors.
-    search = Search(format_version, settings, columns, classes, payoffs, float("inf") if exhaustive else tolerance)
+    tolerance = float("inf") if exhaustive else tolerance
+    design_effect = Fraction(1)
+    if "subject_column" in treatment:
+        design_effect = compute_design_effect(reader.read_categories(tables, treatment["subject_column"]))
+    search = Search(format_version, settings, columns, classes, payoffs, tolerance, design_effect)
     if amounts.has_sums(settings):
         # Its estimates are the rounded exact gains, so they need no tolerance.
         row_totals = amounts.read_row_totals(reader, tables, settings, row_amounts)
-        search = amounts.SumSearch(format_version, settings, columns, classes, payoffs, 0, row_totals)
+        search = amounts.SumSearch(format_version, settings, columns, classes, payoffs, 0, design_effect, row_totals)
 
     all_rows = np.arange(len(classes))
     strata = [Stratum(search, all_rows, None)]
@@ -230,6 +236,8 @@ def compute_policy(
         for stratum in strata if is_by_stratum else [Stratum(search, all_rows, None)]:
             cutoffs += stratum.find_cutoffs(cutoff)
     policy: Document = {"filtered_row_count": input_row_count - len(classes)} if conditions else {}
+    if "subject_column" in treatment:
+        policy["design_effect"] = str(design_effect)
     if "constraints" in settings:
         policy["allocation"] = budgets.compute_allocation(settings, strata, nodes, rate_column)
     return policy | {

@@ -1,5 +1,6 @@
 """Tree and cutoff search in one process."""
 
+import math
 from dataclasses import dataclass
 from fractions import Fraction
 from typing import Any
@@ -34,6 +35,7 @@ class Search:
     classes: np.ndarray  # 2 * treatment index + label, for each row.
     payoffs: np.ndarray  # Fraction, with the shape [treatment, label].
     tolerance: float  # A candidate whose float64 gain is within this of the maximum is compared exactly.
+    design_effect: Fraction
 
     def count_rows(self, rows: np.ndarray) -> np.ndarray:
         return np.bincount(self.classes[rows], minlength=self.payoffs.size).reshape(-1, 2)
@@ -74,7 +76,7 @@ class Search:
             label_variance = max(rate * (1 - rate), pooled_rate * (1 - pooled_rate))
             variance += (self.payoffs[index, 1] - self.payoffs[index, 0]) ** 2 * label_variance / row_count
         difference = self.compute_mean_payoff(counts, challenger) - self.compute_mean_payoff(counts, incumbent)
-        return difference > 0 and difference**2 > squared_z_score * variance
+        return difference > 0 and difference**2 > squared_z_score * self.design_effect * variance
 
     def assign_root_treatment(self, counts: np.ndarray) -> int:
         tree = self.settings["tree"]
@@ -100,12 +102,12 @@ class Search:
         group_rows, treatment_rows = observed.sum(1), observed.sum(0)
         expected = np.outer(group_rows, treatment_rows) / len(rows)
         statistic = ((observed - expected) ** 2 / np.maximum(observed, expected)).sum()
-        excess = statistic - 60 - 2 * (len(group_rows) - 1) * (len(treatment_rows) - 1)
+        excess = statistic - self.design_effect * (60 + 2 * (len(group_rows) - 1) * (len(treatment_rows) - 1))
         if excess <= 0:
             return Fraction(0)
         predicted_rates = (counts[..., 1].sum(1) / group_rows) @ observed / treatment_rows
         rate = counts[..., 1].sum() / len(rows)
-        variances = rate * (1 - rate) * (1 / treatment_rows + 1 / treatment_rows[0])
+        variances = self.design_effect * rate * (1 - rate) * (1 / treatment_rows + 1 / treatment_rows[0])
         return Fraction(excess if ((predicted_rates - predicted_rates[0]) ** 2 > variances).any() else 0)
 
     def check_confounding(self, rows: np.ndarray) -> None:
@@ -125,7 +127,7 @@ class Search:
                 expected = Fraction(sum(side) * treatment_rows, int(total.sum()))
                 if expected:
                     statistic += (observed - expected) ** 2 / max(observed, expected)
-        limit = max(Fraction(50 + 3 * len(total)), Fraction(min(map(sum, sides)), 100))
+        limit = max(self.design_effect * (50 + 3 * len(total)), Fraction(min(map(sum, sides)), 100))
         if self.settings["treatment"]["check_balance"] and statistic > limit:
             raise InputError(f"treatment assignment depends on column {column_name!r}: row counts are {sides}")
 
@@ -154,7 +156,9 @@ class Search:
                     return split
         criterion, min_gain = self.get_default_criterion(), 0
         if criterion == "interaction":
-            min_gain = 2 * (len(self.settings["features"]).bit_length() + len(total) + 2)
+            min_gain = math.ceil(
+                self.design_effect * 2 * (len(self.settings["features"]).bit_length() + len(total) + 2)
+            )
         return next(iter(self.rank_features(criterion, rows, total, 1, min_gain)), None)
 
     def get_default_criterion(self) -> str:
@@ -330,8 +334,8 @@ class Search:
 
         def has_rate_margin(rate: Fraction, row_count: int) -> bool:
             limits = [Fraction(cutoff[f"{side}_positive_rate"]) for side in ("min", "max")]
-            z_score = Fraction(cutoff.get("rate_z_score", 0))
-            return all(row_count * (rate - limit) ** 2 >= z_score**2 * limit * (1 - limit) for limit in limits)
+            squared_z_score = self.design_effect * Fraction(cutoff.get("rate_z_score", 0)) ** 2
+            return all(row_count * (rate - limit) ** 2 >= squared_z_score * limit * (1 - limit) for limit in limits)
 
         best_value = Fraction(0) if is_allowed("selected_fraction", Fraction(0)) else None
         result: Document = {

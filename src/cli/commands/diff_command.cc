@@ -68,6 +68,7 @@ void require_improvement(const nlohmann::json& result) {
 void compare_policies(const DiffOptions& options) {
   const bool has_value = options.has_value || options.requires_improvement;
   if (options.balance_check.omits_check && !has_value) throw_refused("--no-balance-check needs --value");
+  if (!options.balance_check.subject_column.empty() && !has_value) throw_refused("--subject needs --value");
   if (!options.roles.build_parameters().empty() && !has_value)
     throw_refused("--outcome, --cost, --propensity and --weight need --value");
   const Policy old_policy = load_policy_file(options.old_policy_path);

@@ -29,12 +29,16 @@ void BalanceCheckOption::add_option(CommandLine command) {
                    "Accept rows whose treatment depends on a column. Their uplift estimates are biased");
   command.add_flag("--independent-rows", has_independent_rows,
                    "Accept several rows for each identifier. If they are correlated, the intervals are too narrow");
+  command.add_option("--subject", subject_column,
+                     "Column that identifies a customer with several rows. Default: the policy's subject column");
   command.add_repeated_option("--exclude", excluded_columns,
                               "Column that the checks skip, like those of treatment.after_columns. Repeatable");
 }
 
 void BalanceCheckOption::update_request(const Policy& policy, JobRequest& request) const {
   check_utf8_values("--exclude", excluded_columns);
+  check_utf8_values("--subject", std::vector{subject_column});
+  if (!subject_column.empty()) request.parameters["subject_column"] = subject_column;
   if (has_independent_rows) request.parameters["independent_rows"] = true;
   if (!excluded_columns.empty())
     request.parameters["excluded_columns"] = std::set(excluded_columns.begin(), excluded_columns.end());

@@ -5,10 +5,11 @@
 
 namespace exactsplit {
 
-// The options --no-balance-check, --independent-rows and --exclude.
+// The options --no-balance-check, --independent-rows, --subject and --exclude.
 struct BalanceCheckOption {
   bool omits_check = false;
   bool has_independent_rows = false;
+  std::string subject_column;
   std::vector<std::string> excluded_columns;
 
   void add_option(CommandLine command);

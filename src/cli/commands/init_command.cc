@@ -114,6 +114,10 @@ Draft draft_treatment(const InitOptions& options, const nlohmann::json& descript
   Draft treatment = {{"column", options.treatment_column}, {"values", values}};
   if (const std::vector<std::string>& names = options.features.after_columns; !names.empty())
     treatment["after_columns"] = std::set(names.begin(), names.end());
+  if (const std::string& name = options.features.subject_column; !name.empty()) {
+    check_column_exists(description, name);
+    treatment["subject_column"] = name;
+  }
   if (options.features.strata_column.empty()) return treatment;
   check_column_exists(description, options.features.strata_column);
   treatment["strata"] = options.features.strata_column;
@@ -200,7 +204,7 @@ void draft_types(const nlohmann::json& types, Draft& draft) {
 Draft draft_from_policy(const InitOptions& options) {
   const FeatureOptions& features = options.features;
   if (!(options.label_column + options.positive_label + options.treatment_column + options.control +
-        features.strata_column)
+        features.strata_column + features.subject_column)
            .empty() ||
       !features.excluded_columns.empty() || !features.after_columns.empty() || !features.categorical_columns.empty() ||
       !features.included_columns.empty() || !features.missing_values.empty() ||
@@ -234,6 +238,11 @@ Draft draft_from_data(const InitOptions& options) {
   if (!options.features.strata_column.empty() && (options.features.strata_column == options.label_column ||
                                                   options.features.strata_column == options.treatment_column)) {
     throw_refused("--strata must name a column other than those of --label and --treatment");
+  }
+  if (const std::string& name = options.features.subject_column; !name.empty()) {
+    if (options.treatment_column.empty()) throw_refused("--subject requires --treatment");
+    if (name == options.get_target_column() || name == options.treatment_column)
+      throw_refused("--subject must name a column other than those of --label, --outcome and --treatment");
   }
   nlohmann::json job = {{"input", options.input.build_input()}, {"label", {{"column", options.get_target_column()}}}};
   if (const nlohmann::json types = options.input.build_types(); !types.empty()) job["types"] = types;
@@ -289,6 +298,8 @@ void add_init_command(CommandLine parent) {
   options->roles.add_options(command);
   command.add_option("--strata", options->features.strata_column,
                      "Column within whose values the treatments were randomized");
+  command.add_option("--subject", options->features.subject_column,
+                     "Column that identifies a customer with several rows. It widens every variance");
   command.add_repeated_option("--exclude", options->features.excluded_columns, "Column that is no feature. Repeatable");
   command.add_repeated_option(
       "--after", options->features.after_columns,

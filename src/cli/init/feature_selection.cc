@@ -144,11 +144,13 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
   }
   if (!unreadable_columns.empty()) throw_unreadable_numbers(unreadable_columns);
   if (job.contains("treatment") && !check_columns_.empty()) job["treatment"]["check_columns"] = check_columns_;
-  if (!options_.has_independent_rows) check_independent_rows(possible_identifiers, stratum_agreement);
+  if (!options_.has_independent_rows && options_.subject_column.empty())
+    check_independent_rows(possible_identifiers, stratum_agreement);
 }
 
 std::string FeatureSelection::find_skip_reason(const ColumnStatistics& column, uint64_t row_count) const {
   if (column.has_date_type) return skip_reasons_.at(column.name);
+  if (column.name == options_.subject_column) return "--subject names it";
   if (contains_name(options_.categorical_columns, column.name)) return "";
   std::string defect = column.find_defect(row_count);
   if (!defect.empty() || contains_name(options_.included_columns, column.name)) return defect;

@@ -18,6 +18,7 @@ struct FeatureOptions {
   std::vector<std::string> categorical_columns;
   std::vector<std::string> missing_values;  // Normalized texts.
   std::string strata_column;
+  std::string subject_column;
   bool has_independent_rows = false;
 };
 

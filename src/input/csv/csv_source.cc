@@ -184,6 +184,7 @@ std::vector<CsvSource::Column> CsvSource::list_columns(const Job& job, const Set
   for (const std::string& name : job.settings.list_summed_columns()) add_column(name, true);
   if (job.settings.treatment.column) add_column(*job.settings.treatment.column, false);
   if (settings.treatment.strata) add_column(*settings.treatment.strata, false);
+  if (job.settings.treatment.subject_column) add_column(*job.settings.treatment.subject_column, false);
   for (const std::string& name : job.settings.treatment.check_columns) add_column(name, true);
   for (const JobColumn& column : job.columns) add_column(column.name, column.kind == ColumnKind::kNumeric);
   for (const FilterCondition& condition : job.settings.filter) add_column(condition.column, condition.is_numeric);

@@ -68,6 +68,7 @@ class ByteCheckStep final : public Step {
       const size_t counter_index = stratum_index * class_count_;
       const double excess = tile.groupings.compute_max_excess(
           counters, counter_index, CountSpan(scan_.totals).subspan(counter_index, class_count_),
+          context_.job->settings.treatment.design_effect,
           /*checks_prefixes=*/!findings_[tile.column_index].is_randomization_unit);
       if (excess == 0) continue;
       ByteWriter writer;

@@ -78,7 +78,7 @@ void ByteGroupings::count_range(std::string_view text, std::span<const CodeCount
 }
 
 double ByteGroupings::compute_max_excess(std::span<const uint64_t> counters, size_t counter_index, CountSpan totals,
-                                         bool checks_prefixes) const {
+                                         const Rational& design_effect, bool checks_prefixes) const {
   double max_excess = 0;
   const auto check_grouping = [&](size_t offset, size_t group_count) {
     std::vector<ClassCounts> groups = {{totals.begin(), totals.end()}};
@@ -88,7 +88,7 @@ double ByteGroupings::compute_max_excess(std::span<const uint64_t> counters, siz
       std::ranges::transform(groups.front(), counts, groups.front().begin(), std::minus());
       groups.emplace_back(counts.begin(), counts.end());
     }
-    if (const std::optional<Rational> excess = compute_confounding_excess(groups))
+    if (const std::optional<Rational> excess = compute_confounding_excess(groups, design_effect))
       max_excess = std::max(max_excess, excess->get_d());
   };
   const size_t byte_counter_count = byte_group_count_ * counter_count_;

@@ -42,7 +42,7 @@ class ByteGroupings {
   // Returns the greatest excess of a confounded grouping, or 0. The class counts of one stratum begin at
   // `counter_index`, and `totals` are those of all of its rows. Those whose text ends before a position are one group.
   [[nodiscard]] double compute_max_excess(std::span<const uint64_t> counters, size_t counter_index, CountSpan totals,
-                                          bool checks_prefixes) const;
+                                          const Rational& design_effect, bool checks_prefixes) const;
 
  private:
   [[nodiscard]] size_t get_range_offset() const { return positions_.size() * position_stride_; }

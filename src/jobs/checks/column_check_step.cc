@@ -69,12 +69,14 @@ class ColumnCheckStep final : public Step {
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
     const std::vector<KeyBin> bins = sum_partials(partials).list_bins();
     const std::string& name = get_column_name(task.tile_index);
+    const Rational& design_effect = context_.job->settings.treatment.design_effect;
     for (size_t index = 0; index < check_.strata.size(); ++index) {
       const std::vector<KeyBin> stratum_bins = check_.select_stratum_bins(bins, index);
-      const std::vector<ClassCounts> groups = find_confounded_grouping(stratum_bins);
+      const std::vector<ClassCounts> groups = find_confounded_grouping(stratum_bins, design_effect);
       if (groups.empty()) continue;
       const RangeAdvice advice = find_constant_allocation(name, stratum_bins);
-      return {.entries = {{kFirstStratumKey + index, create_confounding_entry(name, groups, advice).value()}}};
+      return {.entries = {
+                  {kFirstStratumKey + index, create_confounding_entry(name, groups, design_effect, advice).value()}}};
     }
     return {};
   }
@@ -111,6 +113,7 @@ class ColumnCheckStep final : public Step {
 std::unique_ptr<Step> ColumnCheck::create_step(const JobContext& context, ProgressRange progress) const {
   if (column_names.empty()) return nullptr;
   ByteWriter description;
+  description.write_string(format_rational(context.job->settings.treatment.design_effect));
   for (const std::string& name : column_names)
     description.write_string(context.dataset->encode_column_rules(name, /*has_categories=*/true));
   return create_cached_step(std::make_unique<ColumnCheckStep>(context, *this, progress), context,
@@ -166,12 +169,13 @@ std::vector<KeyBin> ColumnCheck::select_stratum_bins(std::span<const KeyBin> bin
 }
 
 // Few ranges reveal a gradual imbalance, and single bins one in a few values.
-std::vector<ClassCounts> find_confounded_grouping(const std::vector<KeyBin>& bins, size_t max_group_count) {
+std::vector<ClassCounts> find_confounded_grouping(const std::vector<KeyBin>& bins, const Rational& design_effect,
+                                                  size_t max_group_count) {
   for (std::vector<KeyBin> grouping : {merge_into_ranges(bins, kCheckedRangeCount), bins}) {
     if (grouping.size() > max_group_count) continue;
     std::vector<ClassCounts> groups(grouping.size());
     std::ranges::transform(grouping, groups.begin(), [](KeyBin& bin) { return std::move(bin.counters); });
-    if (compute_confounding_excess(groups)) return groups;
+    if (compute_confounding_excess(groups, design_effect)) return groups;
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/rational.h"
 #include "jobs/checks/cell_key_histogram.h"
 #include "step/job_context.h"
 #include "step/summary_step.h"
@@ -43,6 +44,7 @@ struct ColumnCheck {
 // Returns the counters of the first confounded grouping of the `bins` of one stratum: their ranges, and then the bins
 // themselves. Skips a grouping with more than `max_group_count` groups. Returns nothing if none is confounded.
 std::vector<std::vector<uint64_t>> find_confounded_grouping(const std::vector<KeyBin>& bins,
+                                                            const Rational& design_effect,
                                                             size_t max_group_count = SIZE_MAX);
 
 }  // namespace exactsplit

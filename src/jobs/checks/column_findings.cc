@@ -50,8 +50,8 @@ class FindingsText {
     if (const std::vector<size_t> indices = select_columns(has_units, compute_rank); !indices.empty()) {
       return describe_units(
           indices, describe_repetition(check_.column_names[indices.front()], findings_[indices.front()].rows_per_unit),
-          "keep one row for each customer or other unit, in training too: select one period with --filter, or "
-          "aggregate the rows");
+          "pass --subject with the column that identifies the customer or other unit, and set treatment.subject_column "
+          "when training; or keep one row for each");
     }
     const std::vector<size_t> indices = select_columns(
         [](const ColumnFindings& column) { return column.has_training_units && !column.is_confounded(); },

@@ -169,7 +169,7 @@ class ColumnScanStep final : public Step {
     ColumnSummary summary = sum_partials(partials);
     const std::vector<KeyBin> bins = summary.histogram.list_bins();
     const RepetitionStatistics statistics = summary.evaluated_sample.compute_statistics();
-    ColumnFindings findings = check_repetition(summary, statistics);
+    ColumnFindings findings = check_repetition(get_column_name(task.tile_index), summary, statistics);
     check_bins(get_column_name(task.tile_index), bins, findings);
     if (!findings.is_confounded()) {
       findings.checked_byte_count = count_checked_bytes(bins, summary, statistics.value_count);
@@ -196,12 +196,17 @@ class ColumnScanStep final : public Step {
     return summary;
   }
 
-  [[nodiscard]] ColumnFindings check_repetition(const ColumnSummary& summary,
+  [[nodiscard]] ColumnFindings check_repetition(const std::string& column_name, const ColumnSummary& summary,
                                                 const RepetitionStatistics& statistics) const {
     const bool has_units = has_correlated_units(statistics, stratum_agreement_);
-    return {.rows_per_unit = has_units ? statistics.get_rows_per_value() : 0,
+    const TreatmentSettings& treatment = context_.job->settings.treatment;
+    // The attributes of a subject repeat with it, so only a coarser unit is a finding.
+    const bool is_covered =
+        treatment.subject_column && !exceeds_design_effect(statistics, treatment.design_effect.get_d());
+    return {.rows_per_unit = has_units && !is_covered ? statistics.get_rows_per_value() : 0,
             .is_randomization_unit = has_units && has_shared_treatments(statistics, stratum_agreement_.mean),
-            .has_training_units = has_correlated_units(summary.holdout_sample.compute_statistics(), stratum_agreement_),
+            .has_training_units = treatment.subject_column.value_or(column_name) == column_name &&
+                                  has_correlated_units(summary.holdout_sample.compute_statistics(), stratum_agreement_),
             .has_fractions = summary.forms.fraction_count > 0,
             .has_large_numbers = summary.forms.has_large_numbers()};
   }
@@ -209,13 +214,14 @@ class ColumnScanStep final : public Step {
   void check_bins(const std::string& column_name, const std::vector<KeyBin>& bins, ColumnFindings& findings) const {
     // The ranges of numbers and of times, and the missing cells.
     constexpr size_t kMaxCoarseGroupCount = 2 * kCheckedRangeCount + 1;
+    const Rational& design_effect = context_.job->settings.treatment.design_effect;
     for (uint32_t stratum_index = 0; stratum_index < scan_.check.strata.size(); ++stratum_index) {
       const std::vector<KeyBin> stratum_bins = scan_.check.select_stratum_bins(bins, stratum_index);
-      const std::vector<ClassCounts> groups =
-          find_confounded_grouping(stratum_bins, findings.is_randomization_unit ? kMaxCoarseGroupCount : SIZE_MAX);
+      const std::vector<ClassCounts> groups = find_confounded_grouping(
+          stratum_bins, design_effect, findings.is_randomization_unit ? kMaxCoarseGroupCount : SIZE_MAX);
       if (groups.empty()) continue;
       const RangeAdvice advice = find_constant_allocation(column_name, stratum_bins);
-      findings.excess = compute_confounding_excess(groups).value().get_d();
+      findings.excess = compute_confounding_excess(groups, design_effect).value().get_d();
       findings.stratum_index = stratum_index;
       findings.has_times = advice.has_times;
       findings.range = advice.range;
@@ -238,6 +244,8 @@ void ColumnScan::identify_rows(const JobContext& context) {
   writer.write_string(compute_row_class_digest(context));
   writer.write_string(training_context ? compute_row_class_digest(*training_context) : "");
   writer.write_string(context.job->settings.treatment.strata.value_or(""));
+  writer.write_string(context.job->settings.treatment.subject_column.value_or(""));
+  writer.write_string(format_rational(context.job->settings.treatment.design_effect));
   for (const auto& stratum : check.strata) writer.write_string(stratum.value_or(""));
   rows_digest = compute_sha256(writer.take_bytes());
 }

@@ -248,28 +248,30 @@ nlohmann::json EvaluationBalance::describe_columns() const {
           {"unchecked_columns", unchecked_columns_}};
 }
 
-void check_group_balance(const std::vector<ClassCounts>& groups, std::string_view grouping) {
-  if (!compute_confounding_excess(groups)) return;
+void check_group_balance(const std::vector<ClassCounts>& groups, std::string_view grouping,
+                         const Rational& design_effect) {
+  if (!compute_confounding_excess(groups, design_effect)) return;
   throw_refused(
       "cannot estimate uplift: treatment assignment depends on {}, which also predicts the label; use only rows whose "
       "treatment was randomized with the same probabilities",
       grouping);
 }
 
-void check_decision_balance(const Policy& policy, const DecisionCounts& counts) {
+void check_decision_balance(const Policy& policy, const DecisionCounts& counts, const Rational& design_effect) {
   std::map<std::optional<std::string>, std::vector<ClassCounts>> leaves_by_stratum;
   for (size_t index = 0; index < policy.nodes.size(); ++index) {
     leaves_by_stratum[policy.nodes[index].stratum].push_back(counts.leaves[index]);
   }
   for (const auto& [stratum, leaves] : leaves_by_stratum) {
-    check_group_balance(leaves, "the policy's leaf" + format_stratum_suffix(stratum));
+    check_group_balance(leaves, "the policy's leaf" + format_stratum_suffix(stratum), design_effect);
   }
   for (size_t index = 0; index < policy.cutoffs.size(); ++index) {
     const PolicyCutoff& rule = policy.cutoffs[index];
     if (policy.settings.treatment.strata && !rule.stratum) continue;  // Treatment shares differ between strata.
     check_group_balance({counts.selections[index], subtract_counts(counts.scopes[index], counts.selections[index])},
                         fmt::format("the selection of cutoff {} in node {}{}", quote_text(rule.name), rule.node,
-                                    format_stratum_suffix(rule.stratum)));
+                                    format_stratum_suffix(rule.stratum)),
+                        design_effect);
   }
 }
 

@@ -80,10 +80,11 @@ class EvaluationBalance {
 };
 
 // Throws kRefused if the treatment is confounded with the `groups` of one stratum. `grouping` names them.
-void check_group_balance(const std::vector<ClassCounts>& groups, std::string_view grouping);
+void check_group_balance(const std::vector<ClassCounts>& groups, std::string_view grouping,
+                         const Rational& design_effect);
 
 // Throws kRefused if the treatment is confounded with the leaves of a stratum, or with the selection of a cutoff within
 // its scope.
-void check_decision_balance(const Policy& policy, const DecisionCounts& counts);
+void check_decision_balance(const Policy& policy, const DecisionCounts& counts, const Rational& design_effect);
 
 }  // namespace exactsplit

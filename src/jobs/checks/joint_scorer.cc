@@ -214,7 +214,8 @@ std::optional<JointImbalance> JointScorer::apply_decision(const ResultEntries& d
                                             CounterStep::get_sum(decision).size()};
   });
   accumulate_counts(CounterStep::read_decision(decision), counters_);
-  const JointSums sums{scan_.totals, context_.job->settings.get_class_count(), differences_, counters_};
+  const JointSums sums{scan_.totals, context_.job->settings.get_class_count(), differences_, counters_,
+                       context_.job->settings.treatment.design_effect.get_d()};
   if (++round_index_ == kRoundEnds.size()) return find_joint_imbalance(sums);
   if (proves_joint_balance(sums)) round_index_ = kRoundEnds.size();
   return std::nullopt;

@@ -49,7 +49,7 @@ struct DiffParameters {
   }
   [[nodiscard]] size_t count_difference_counters() const {
     return row_settings.sums ? MomentDifference(get_base_policy(), row_settings).get_counter_count()
-                             : ValueDifference(get_base_policy()).get_counter_count();
+                             : ValueDifference(get_base_policy(), row_settings).get_counter_count();
   }
   // Returns whether a policy has the cutoff with an objective other than `uplift`, so that it assigns no treatments.
   [[nodiscard]] bool has_other_objective(const std::string& name) const {
@@ -67,7 +67,7 @@ struct DiffParameters {
 DiffParameters parse_parameters(const Json& document) {
   const JsonField field(document, "parameters");
   field.check_keys({"old_policy", "policy", "distinct_spellings", "value", "check_balance", "independent_rows",
-                    "excluded_columns", "outcome", "costs", "weight_column", "propensity_column"});
+                    "excluded_columns", "outcome", "costs", "weight_column", "propensity_column", "subject_column"});
   DiffParameters parameters{parse_policy(field.get_member("old_policy").get_json().dump()),
                             parse_policy(field.get_member("policy").get_json().dump()), parse_spelling_variants(field)};
   if (const auto member = field.find_member("value")) parameters.has_value = member->get_boolean();
@@ -158,13 +158,13 @@ class DiffProgram final : public LabeledProgram {
         parameters_(parse_parameters(context.parameters)),
         old_decider_(parameters_.old_policy, parameters_, context),
         new_decider_(parameters_.new_policy, parameters_, context),
-        difference_(parameters_.get_base_policy()),
+        difference_(parameters_.get_base_policy(), parameters_.row_settings),
         difference_counter_count_(parameters_.count_difference_counters()) {
     if (parameters_.row_settings.sums)
       moment_difference_.emplace(parameters_.get_base_policy(), parameters_.row_settings);
     if (parameters_.has_value) {
       context_.dataset = &(is_base_policy_old() ? old_decider_ : new_decider_).get_dataset();
-      add_validation_stage(parameters_.get_base_policy(), parameters_.row_settings);
+      add_validation_stages(parameters_.get_base_policy(), parameters_.row_settings);
       if (parameters_.checks_balance)
         add_balance_stages(parameters_.spelling_variants, {&parameters_.old_policy, &parameters_.new_policy});
     }
@@ -301,7 +301,7 @@ class DiffProgram final : public LabeledProgram {
     } else if (parameters_.checks_balance &&
                policy.settings.treatment.strata == context_.job->settings.treatment.strata) {
       // If only the other policy has strata, the leaves of this one mix rows with different treatment shares.
-      check_decision_balance(policy, counts);
+      check_decision_balance(policy, counts, parameters_.row_settings.treatment.design_effect);
     }
     return classify_training_overlap(policy, decider.get_counter().get_router(), counts);
   }

@@ -109,6 +109,7 @@ Settings align_policies(Policy& old_policy, Policy& new_policy, const JsonField&
   Settings settings = (has_old_strata ? old_policy : new_policy).settings;
   settings.label = new_settings.label;
   settings.sums = new_settings.sums;
+  settings.treatment.subject_column = new_settings.treatment.subject_column;
   return settings;
 }
 

@@ -6,8 +6,8 @@
 
 namespace exactsplit {
 
-ValueDifference::ValueDifference(const Policy& policy)
-    : settings_(policy.settings), treatment_count_(policy.settings.get_treatment_count()) {
+ValueDifference::ValueDifference(const Policy& policy, const Settings& settings)
+    : settings_(settings), treatment_count_(policy.settings.get_treatment_count()) {
   for (const PolicyNode& node : policy.nodes) {
     stratum_count_ += node.id == 1;
     stratum_indices_.push_back(stratum_count_ - 1);

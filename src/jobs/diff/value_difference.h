@@ -14,8 +14,9 @@ namespace exactsplit {
 // journal/champion.md has the alternatives. Thread-safe.
 class ValueDifference {
  public:
-  // `policy` has the strata, treatments and payoffs, and must outlive this object.
-  explicit ValueDifference(const Policy& policy);
+  // `policy` has the strata and treatments. `settings` have the payoffs and design effect, and must outlive this
+  // object.
+  ValueDifference(const Policy& policy, const Settings& settings);
 
   [[nodiscard]] size_t get_counter_count() const { return get_group_offset(stratum_count_, 0, 0); }
 

@@ -146,7 +146,7 @@ void BudgetEvaluation::check_balance() const {
       totals.push_back(convert_to_totals(group->moments));
     }
     if (!settings_.sums) {
-      check_group_balance(counts, grouping);
+      check_group_balance(counts, grouping, settings_.treatment.design_effect);
     } else if (are_weights_unbalanced(settings_, totals)) {
       throw_unbalanced_weights(settings_, grouping);
     }

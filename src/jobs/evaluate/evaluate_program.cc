@@ -39,7 +39,7 @@ struct EvaluateParameters {
 EvaluateParameters parse_parameters(const nlohmann::json& parameters) {
   const JsonField field(parameters, "parameters");
   field.check_keys({"policy", "curves", "check_balance", "independent_rows", "excluded_columns", "distinct_spellings",
-                    "groups", "outcome", "costs", "weight_column", "propensity_column"});
+                    "groups", "outcome", "costs", "weight_column", "propensity_column", "subject_column"});
   const std::optional<JsonField> groups = field.find_member("groups");
   const std::optional<JsonField> curves = field.find_member("curves");
   Policy policy = parse_policy(field.get_member("policy").get_json().dump());
@@ -80,7 +80,7 @@ class EvaluateProgram final : public LabeledProgram {
  public:
   explicit EvaluateProgram(const JobContext& context)
       : LabeledProgram(context), parameters_(parse_parameters(context.parameters)) {
-    add_validation_stage(parameters_.policy, parameters_.settings);
+    add_validation_stages(parameters_.policy, parameters_.settings);
     add_stage([this] { return create_sampling_step(); },
               [this](const ResultEntries& decision) { text_samples_ = read_text_sample_decision(decision); });
     add_freezing_stage(list_curve_scores(), select_curve_bin_count(parameters_.policy), kValidationProgress,
@@ -93,7 +93,7 @@ class EvaluateProgram final : public LabeledProgram {
                 if (parameters_.settings.sums) {
                   check_leaf_support(parameters_.policy, parameters_.settings, counts);
                 } else if (needs_balance_check()) {
-                  check_decision_balance(parameters_.policy, counts);
+                  check_decision_balance(parameters_.policy, counts, parameters_.settings.treatment.design_effect);
                 }
               });
     add_stage([this] { return create_moment_step(); },
@@ -123,7 +123,7 @@ class EvaluateProgram final : public LabeledProgram {
     nlohmann::json result =
         parameters_.settings.sums
             ? build_moment_evaluation(policy, parameters_.settings, counter_->get_router(), counts, moments_)
-            : build_evaluation(policy, *counter_, counters_, parameters_.has_curves);
+            : build_evaluation(policy, parameters_.settings, *counter_, counters_, parameters_.has_curves);
     if (budget_) budget_->extend_evaluation(result);
     result.update(details);
     result.update(describe_checks(parameters_.balance.checks_balance));

@@ -98,8 +98,9 @@ class ValueEstimator {
 };
 
 // Returns the values of the assignment that gives the selected rows their rule's treatment, and all others the control.
-Json describe_cutoff_values(const Policy& policy, const DecisionCounts& counts, Range rule_indices) {
-  ValueEstimator estimator(policy, policy.settings);
+Json describe_cutoff_values(const Policy& policy, const Settings& settings, const DecisionCounts& counts,
+                            Range rule_indices) {
+  ValueEstimator estimator(policy, settings);
   for (size_t index = rule_indices.begin; index < rule_indices.end; ++index) {
     const PolicyCutoff& rule = policy.cutoffs[index];
     estimator.add_rows(rule.stratum, rule.treatment.value_or(0), counts.selections[index]);
@@ -122,7 +123,7 @@ Json describe_leaf(const Settings& settings, const PolicyNode& node, CountSpan c
     return uplifts;
   };
   leaf["uplift"] = list_uplifts(settings);
-  Settings rate_settings;
+  Settings rate_settings{.treatment = settings.treatment};
   rate_settings.payoffs.assign(settings.get_treatment_count(), {0, 1});
   if (settings.payoffs != rate_settings.payoffs) leaf["rate_uplift"] = list_uplifts(rate_settings);
   return leaf;
@@ -163,7 +164,7 @@ struct RuleEvaluator {
   [[nodiscard]] Json describe_curve_point(const Json& threshold, CountSpan counts) const {
     Json point = describe_selection(threshold, counts);
     Json& violations = point.at("violations");
-    if (violations.empty() && !SelectionConstraints(cutoff, count_rows(scope_counts))
+    if (violations.empty() && !SelectionConstraints(cutoff, count_rows(scope_counts), settings.treatment.design_effect)
                                    .accepts_selection(count_rows(counts), count_positives(counts))) {
       violations.push_back("rate_z_score");
     }
@@ -240,28 +241,29 @@ Json describe_rule_rows(const CutoffSettings& cutoff, const PolicyCutoff& rule, 
   return result;
 }
 
-Json build_evaluation(const Policy& policy, const PolicyCounter& counter, const Counters& counters, bool has_curves) {
+Json build_evaluation(const Policy& policy, const Settings& settings, const PolicyCounter& counter,
+                      const Counters& counters, bool has_curves) {
   const DecisionCounts counts = counter.get_decision_counts(counters);
   Json evaluation = {{"counts", convert_counts_to_pairs(counts.total)}, {"cutoffs", Json::array()}};
-  ValueEstimator estimator(policy, policy.settings);
+  ValueEstimator estimator(policy, settings);
   for (size_t index = 0; index < policy.nodes.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];
     if (node.split) continue;
     estimator.add_rows(node.stratum, node.treatment, counts.leaves[index]);
-    evaluation["leaves"].push_back(describe_leaf(policy.settings, node, counts.leaves[index]));
+    evaluation["leaves"].push_back(describe_leaf(settings, node, counts.leaves[index]));
   }
   evaluation["value"] = estimator.describe_values();
   evaluation["cutoff_values"] = Json::array();
   for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) {
     if (policy.settings.cutoffs[index].objective != Objective::kUplift) continue;
     evaluation["cutoff_values"].push_back(
-        describe_cutoff_values(policy, counts, counter.get_router().get_rule_indices(index)));
+        describe_cutoff_values(policy, settings, counts, counter.get_router().get_rule_indices(index)));
   }
   evaluation.update(monitor_decisions(policy, counter.get_router(), counts));
 
   for (size_t index = 0; index < policy.cutoffs.size(); ++index) {
     const PolicyCutoff& rule = policy.cutoffs[index];
-    RuleEvaluator evaluator{policy.settings, rule, counts.scopes[index], counter.get_edges(index)};
+    RuleEvaluator evaluator{settings, rule, counts.scopes[index], counter.get_edges(index)};
     // The treatment is part of the saved rule, so it is not selected again on these rows.
     if (rule.treatment) evaluator.cutoff.treatment = rule.treatment;
     for (size_t bin = 0; bin <= evaluator.edges.size(); ++bin)

@@ -25,7 +25,8 @@ nlohmann::json describe_rule_rows(const CutoffSettings& cutoff, const PolicyCuto
                                   CountSpan counts, std::vector<std::string> violations);
 
 // Returns the members of an evaluation (docs/analysis.md) that follow from the sum of the `counters` of all shards.
-nlohmann::json build_evaluation(const Policy& policy, const PolicyCounter& counter, const Counters& counters,
-                                bool has_curves);
+// `settings` are the policy's, with the design effect of the evaluated rows.
+nlohmann::json build_evaluation(const Policy& policy, const Settings& settings, const PolicyCounter& counter,
+                                const Counters& counters, bool has_curves);
 
 }  // namespace exactsplit

@@ -28,8 +28,9 @@ void IntervalEstimate::add_mean_payoff(const Rational& weight, CountSpan counts,
   // The rate of the label that increases the sum.
   const double rate =
       static_cast<double>(count_label_rows(counts, treatment, slope > 0 ? kPositiveLabel : kNegativeLabel)) / row_count;
-  upper_margin_ = std::hypot(upper_margin_, slope * compute_upper_margin(rate, row_count));
-  lower_margin_ = std::hypot(lower_margin_, slope * compute_upper_margin(1 - rate, row_count));
+  const double effective_row_count = static_cast<double>(row_count) / settings_.treatment.design_effect.get_d();
+  upper_margin_ = std::hypot(upper_margin_, slope * compute_upper_margin(rate, effective_row_count));
+  lower_margin_ = std::hypot(lower_margin_, slope * compute_upper_margin(1 - rate, effective_row_count));
 }
 
 void IntervalEstimate::add_unobserved_payoff(const Rational& weight, CountSpan counts, uint32_t treatment) {

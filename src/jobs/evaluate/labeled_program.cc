@@ -6,6 +6,7 @@
 #include "jobs/evaluate/interval_estimate.h"
 #include "jobs/evaluate/row_roles.h"
 #include "jobs/inspect/schema_step.h"
+#include "jobs/validation/subject_step.h"
 #include "model/job.h"
 
 namespace exactsplit {
@@ -34,13 +35,18 @@ void LabeledProgram::adopt_policy_settings(const Settings& settings, const std::
   context_.job = std::make_shared<const Job>(std::move(job));
 }
 
-void LabeledProgram::add_validation_stage(const Policy& policy, const Settings& settings) {
+void LabeledProgram::add_validation_stages(const Policy& policy, Settings& settings) {
   adopt_policy_settings(settings, {}, context_.job->max_bins);
   EvaluationBalance* balance = &balance_.emplace(context_, policy);
   add_stage([this] { return create_validation_step(context_, kValidationProgress); },
             [this, balance](const ResultEntries& decision) {
               totals_ = read_validation_decision(context_, decision);
               balance->set_totals(totals_.class_counts);
+            });
+  add_stage([this] { return create_subject_step(context_, kValidationProgress); },
+            [this, &settings](const ResultEntries& decision) {
+              settings.treatment.design_effect = read_subject_decision(context_, decision);
+              adopt_policy_settings(settings, {}, context_.job->max_bins);
             });
 }
 
@@ -81,6 +87,10 @@ nlohmann::json LabeledProgram::describe_checks(bool checks_balance) const {
   nlohmann::json members = balance_.value().describe_columns();
   members.update({{"confidence_level", kConfidenceLevel}, {"check_balance", checks_balance}});
   if (context_.job->settings.sums) members["roles"] = describe_row_roles(context_.job->settings);
+  if (const TreatmentSettings& treatment = context_.job->settings.treatment; treatment.subject_column) {
+    members.update(
+        {{"subject_column", *treatment.subject_column}, {"design_effect", round_to_double(treatment.design_effect)}});
+  }
   return members;
 }
 

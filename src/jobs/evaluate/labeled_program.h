@@ -21,9 +21,9 @@ class LabeledProgram : public StagedProgram {
   // Replaces the job of context_ with one that has the roles of `settings`, and these numeric columns.
   void adopt_policy_settings(const Settings& settings, const std::set<std::string>& numeric_columns, uint32_t max_bins);
 
-  // Adopts `settings`, which are those of `policy` with the roles of the rows. `policy` must outlive the program. The
-  // stage refuses unknown labels and treatments.
-  void add_validation_stage(const Policy& policy, const Settings& settings);
+  // Adopts `settings`, which are those of `policy` with the roles of the rows. Both must outlive the program. The
+  // stages refuse unknown labels and treatments, and set the design effect of the rows in `settings`.
+  void add_validation_stages(const Policy& policy, Settings& settings);
   // These stages refuse confounded columns and dependent rows. They follow the validation stage. `policies` are all
   // whose value is estimated, and must outlive the program.
   void add_balance_stages(SpellingVariants spelling_variants, const std::vector<const Policy*>& policies);
@@ -32,8 +32,8 @@ class LabeledProgram : public StagedProgram {
   // add up to totals_.
   [[nodiscard]] const char* classify_training_overlap(const Policy& policy, const PolicyRouter& router,
                                                       const DecisionCounts& counts) const;
-  // Returns the members "confidence_level" and "check_balance" of a result, its lists of columns, and with sums its
-  // "roles".
+  // Returns the members "confidence_level" and "check_balance" of a result, its lists of columns, with sums its
+  // "roles", and with subjects "subject_column" and "design_effect".
   [[nodiscard]] nlohmann::json describe_checks(bool checks_balance) const;
 
   JobContext context_;

@@ -149,10 +149,11 @@ nlohmann::json MomentEstimator::describe_interval(const OptionalEstimate& estima
     const double row_effect = std::get<double>(key) * divide_sums(sums.squared_weight, sums.weight);
     variance += kAddedRowCount * typical_squared_amount_ * row_effect * row_effect;
   }
-  const double margin = compute_simultaneous_quantile(candidate_count) * std::sqrt(variance);
+  const double design_effect = settings_.treatment.design_effect.get_d();
+  const double margin = compute_simultaneous_quantile(candidate_count) * std::sqrt(design_effect * variance);
   nlohmann::json interval = {
       {"estimate", estimate->value}, {"lower", estimate->value - margin}, {"upper", estimate->value + margin}};
-  if (estimate->effective_row_count) interval["effective_row_count"] = *estimate->effective_row_count;
+  if (estimate->effective_row_count) interval["effective_row_count"] = *estimate->effective_row_count / design_effect;
   return interval;
 }
 

@@ -49,6 +49,20 @@ void check_distinct_roles(const Settings& settings) {
     throw_refused("cannot estimate a value: a propensity column requires a policy with a treatment");
 }
 
+std::optional<std::string> find_subject_column(const JsonField& parameters,
+                                               const std::vector<const Settings*>& sources) {
+  if (const auto member = parameters.find_member("subject_column")) {
+    const Settings& settings = *sources.back();
+    if (member->get_string() == settings.label.column || member->get_string() == settings.treatment.column)
+      member->throw_unexpected("a column other than the label and treatment columns");
+    return member->get_string();
+  }
+  for (const Settings* source : sources) {
+    if (source->treatment.subject_column) return source->treatment.subject_column;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Settings assign_row_roles(Settings settings, const JsonField& parameters,
@@ -56,6 +70,7 @@ Settings assign_row_roles(Settings settings, const JsonField& parameters,
   const Settings original = settings;
   std::vector<const Settings*> sources = defaults;
   sources.push_back(&original);
+  settings.treatment.subject_column = find_subject_column(parameters, sources);
   SumSettings sums;
   for (const Settings* source : sources) {
     if (!source->sums) continue;

@@ -9,8 +9,9 @@
 // The columns from which a value is estimated. They may differ from those of a policy's training. Thread-safe.
 namespace exactsplit {
 
-// Returns `settings` with the "outcome", "costs", "weight_column" and "propensity_column" of a job's `parameters`. A
-// role that those lack comes from the first of `defaults` that has it, and then from `settings`. Throws kRefused.
+// Returns `settings` with the "outcome", "costs", "weight_column", "propensity_column" and "subject_column" of a job's
+// `parameters`. A role that those lack comes from the first of `defaults` that has it, and then from `settings`. Throws
+// kRefused.
 Settings assign_row_roles(Settings settings, const JsonField& parameters,
                           const std::vector<const Settings*>& defaults = {});
 

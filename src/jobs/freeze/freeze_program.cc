@@ -2,6 +2,7 @@
 
 #include "input/dataset.h"
 #include "jobs/memory/memory_demand.h"
+#include "jobs/validation/subject_step.h"
 #include "model/category_spelling.h"
 #include "model/job.h"
 #include "model/manifest_encoding.h"
@@ -29,6 +30,8 @@ FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColu
             [this](const ResultEntries& decision) {
               stratum_counts_ = read_strata_decision(context_.job->settings, decision);
             });
+  if (context_.job->settings.treatment.subject_column && get_program_traits(context_.kind).grows_policy)
+    add_subject_stage();
   add_stage(
       [this] { return create_column_check().create_step(context_, {kValidationProgress, kValidationProgress}); },
       [this](const ResultEntries& decision) { create_column_check().check_decision(decision, kBalanceCheckOption); });
@@ -44,6 +47,16 @@ FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColu
             });
   add_repeated_stage([this, progress_end] { return create_freeze_step(progress_end); },
                      [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
+}
+
+// The job keeps its address, because other threads read it. Only later steps read its design effect.
+void FreezeProgram::add_subject_stage() {
+  const auto job = std::make_shared<Job>(*context_.job);
+  context_.job = job;
+  add_stage([this] { return create_subject_step(context_, kValidationProgress); },
+            [this, job](const ResultEntries& decision) {
+              job->settings.treatment.design_effect = read_subject_decision(context_, decision);
+            });
 }
 
 ColumnCheck FreezeProgram::create_column_check() const {

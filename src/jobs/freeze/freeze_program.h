@@ -29,6 +29,7 @@ class FreezeProgram final : public StagedProgram {
   [[nodiscard]] const Manifest& get_manifest() const { return *manifest_; }
 
  private:
+  void add_subject_stage();
   // Returns the check of treatment.check_columns. Only a training job has any.
   [[nodiscard]] ColumnCheck create_column_check() const;
   // A stage without a step. It follows the validation, which overlaps with the manifest's transfer.

@@ -80,6 +80,13 @@ bool has_correlated_units(const RepetitionStatistics& repetition, StratumAgreeme
           has_shared_treatments(repetition, stratum_agreement.mean));
 }
 
+bool exceeds_design_effect(const RepetitionStatistics& repetition, double design_effect) {
+  constexpr double kMinRatio = 2;
+  // The z score sums pairs of rows, so its standard deviation grows with the design effect, and not with its root.
+  return repetition.design_effect >= kMinRatio * design_effect &&
+         repetition.label_z_score >= kMinLabelZScore * design_effect;
+}
+
 std::string describe_repetition(std::string_view column_name, double rows_per_value) {
   return fmt::format("column {} has about {:.1f} rows for each value", quote_text(column_name), rows_per_value);
 }
@@ -97,8 +104,8 @@ void check_independent_rows(std::span<const ColumnStatistics> columns, double st
   throw_refused(
       "cannot draft a job: {}{}, but every test and interval assumes "
       "independent rows, so the tree would fit noise\n"
-      "if a value identifies a customer or another unit, keep one row for each: select one period with a filter such "
-      "as --filter 'month == 1', or aggregate the rows, with the features from before the treatment and one label\n"
+      "if a value identifies a customer or another unit, pass --subject with that column, which needs --treatment and "
+      "widens every variance; or keep one row for each, with a filter such as --filter 'month == 1'\n"
       "{}if the rows are independent nevertheless, pass --independent-rows",
       describe_repetition(column->name, column->repetition.get_rows_per_value()),
       has_shared_treatments(column->repetition, stratum_agreement) ? ", which share their treatment" : "",

@@ -27,6 +27,10 @@ bool has_shared_treatments(const RepetitionStatistics& repetition, double stratu
 // correlated labels, so that the interval of an uplift is too narrow.
 bool has_correlated_units(const RepetitionStatistics& repetition, StratumAgreement stratum_agreement);
 
+// Returns whether the labels of a column with correlated units need a far greater factor than `design_effect`, that of
+// the declared subjects.
+bool exceeds_design_effect(const RepetitionStatistics& repetition, double design_effect);
+
 // Returns a text such as `column "customer_id" has about 6.0 rows for each value`.
 std::string describe_repetition(std::string_view column_name, double rows_per_value);
 

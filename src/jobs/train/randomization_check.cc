@@ -24,7 +24,8 @@ std::unique_ptr<Step> RandomizationCheck::create_confounding_step(const TreePoin
         stratum.settings->sums
             ? create_propensity_entry(*stratum.settings, (*tree)[root_index].get_totals(), column.name, column.kind,
                                       SumHistogram({histogram, {}, sums}, stratum.treatments))
-            : create_confounding_entry(column.name, group_bins(column.kind, histogram));
+            : create_confounding_entry(column.name, group_bins(column.kind, histogram),
+                                       stratum.settings->treatment.design_effect);
     if (entry) {
       const uint64_t column_index = std::ranges::find(columns, &column) - columns.begin();
       entries[column_index << 32 | root_index] = *std::move(entry);

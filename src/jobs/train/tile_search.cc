@@ -28,7 +28,8 @@ void TileSearch::score_histogram(uint32_t feature_index, uint32_t node_index, co
     if constexpr (kHasSums) {
       entry = create_propensity_entry(settings, node.get_totals(), feature.name, feature.kind, histogram);
     } else {
-      entry = create_confounding_entry(feature.name, group_bins(feature.kind, histogram));
+      entry =
+          create_confounding_entry(feature.name, group_bins(feature.kind, histogram), settings.treatment.design_effect);
     }
     if (entry) {
       const uint64_t key = PassKey{PassEntryKind::kConfounding, node_index}.encode_key();

@@ -31,9 +31,9 @@ std::optional<ObjectiveValue> compute_objective(const Settings& settings, const 
   return best;
 }
 
-RateMargin::RateMargin(const Rational& limit, const Rational& z_score)
+RateMargin::RateMargin(const Rational& limit, const Rational& z_score, const Rational& design_effect)
     : limit_(limit),
-      squared_margin_(z_score * z_score * limit * (1 - limit)),
+      squared_margin_(design_effect * z_score * z_score * limit * (1 - limit)),
       estimated_limit_(limit.get_d()),
       estimated_squared_margin_(squared_margin_.get_d()) {}
 
@@ -46,7 +46,8 @@ bool RateMargin::accepts_selection(uint64_t row_count, uint64_t positive_count) 
   return exact_surplus * exact_surplus >= squared_margin_ * row_count;
 }
 
-SelectionConstraints::SelectionConstraints(const CutoffSettings& cutoff, uint64_t scope_row_count)
+SelectionConstraints::SelectionConstraints(const CutoffSettings& cutoff, uint64_t scope_row_count,
+                                           const Rational& design_effect)
     : cutoff_(cutoff),
       min_row_count_(std::max(cutoff.min_selected_rows,
                               scope_row_count - scale_row_count(scope_row_count, 1 - cutoff.min_selected_fraction))),
@@ -54,8 +55,8 @@ SelectionConstraints::SelectionConstraints(const CutoffSettings& cutoff, uint64_
       has_min_rate_(cutoff.min_positive_rate > 0),
       has_max_rate_(cutoff.max_positive_rate < 1) {
   if (cutoff.rate_z_score == 0) return;
-  if (has_min_rate_) rate_margins_.emplace_back(cutoff.min_positive_rate, cutoff.rate_z_score);
-  if (has_max_rate_) rate_margins_.emplace_back(cutoff.max_positive_rate, cutoff.rate_z_score);
+  if (has_min_rate_) rate_margins_.emplace_back(cutoff.min_positive_rate, cutoff.rate_z_score, design_effect);
+  if (has_max_rate_) rate_margins_.emplace_back(cutoff.max_positive_rate, cutoff.rate_z_score, design_effect);
 }
 
 bool SelectionConstraints::accepts_selection(uint64_t row_count, uint64_t positive_count) const {

@@ -24,7 +24,7 @@ std::optional<ObjectiveValue> compute_objective(const Settings& settings, const 
 // Requires a positive rate of at least `z_score` standard errors from `limit`, on either side.
 class RateMargin {
  public:
-  RateMargin(const Rational& limit, const Rational& z_score);
+  RateMargin(const Rational& limit, const Rational& z_score, const Rational& design_effect);
 
   [[nodiscard]] bool accepts_selection(uint64_t row_count, uint64_t positive_count) const;
 
@@ -39,7 +39,7 @@ class RateMargin {
 class SelectionConstraints {
  public:
   // `cutoff` must outlive this object.
-  SelectionConstraints(const CutoffSettings& cutoff, uint64_t scope_row_count);
+  SelectionConstraints(const CutoffSettings& cutoff, uint64_t scope_row_count, const Rational& design_effect);
 
   [[nodiscard]] uint64_t get_max_row_count() const { return max_row_count_; }
   [[nodiscard]] bool accepts_selection(uint64_t row_count, uint64_t positive_count) const;

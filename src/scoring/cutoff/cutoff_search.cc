@@ -43,7 +43,7 @@ class CutoffScan {
         scope_counts_(scope_counts),
         histogram_(histogram),
         value_bin_count_(histogram.shape.get_missing_bin()),
-        constraints_(cutoff, count_rows(scope_counts)),
+        constraints_(cutoff, count_rows(scope_counts), settings.treatment.design_effect),
         payoff_offset_(cutoff.objective == Objective::kUplift ? settings.payoffs[0][0] : Rational(0)) {
     check_class_count(histogram.shape, scope_counts.size());
     for (uint32_t class_index = 0; class_index < scope_counts.size(); ++class_index) {

@@ -89,10 +89,11 @@ void check_cutoff(const Policy& policy, const PolicyCutoff& cutoff, const Stratu
                                                       get_name(cutoff.status), count_rows(cutoff.counts)));
   }
   const CutoffSettings& settings = get_cutoff_settings(policy, cutoff);
-  const bool is_accepted = policy.settings.sums
-                               ? accepts_sum_selection(*stratum.settings, settings, scope, cutoff.get_totals())
-                               : SelectionConstraints(settings, count_rows(scope_counts))
-                                     .accepts_selection(count_rows(cutoff.counts), count_positives(cutoff.counts));
+  const bool is_accepted =
+      policy.settings.sums
+          ? accepts_sum_selection(*stratum.settings, settings, scope, cutoff.get_totals())
+          : SelectionConstraints(settings, count_rows(scope_counts), policy.settings.treatment.design_effect)
+                .accepts_selection(count_rows(cutoff.counts), count_positives(cutoff.counts));
   if (is_accepted == (cutoff.status == CutoffStatus::kInfeasible)) {
     throw_edited(describe_cutoff(cutoff), "its status and counts contradict its constraints in settings.cutoffs");
   }

@@ -42,7 +42,9 @@ void check_balance(const Settings& settings, std::string_view column_name, uint3
   const ClassCounts other_counts = subtract_counts(node_counts, side_counts);
   const Rational imbalance = compute_imbalance(node_counts, side_counts) + compute_imbalance(node_counts, other_counts);
   const uint64_t smaller_row_count = std::min(count_rows(side_counts), count_rows(other_counts));
-  if (imbalance <= 50 + 3 * count_treatments(node_counts) || imbalance <= divide_counts(smaller_row_count, 100)) return;
+  if (imbalance <= settings.treatment.design_effect * (50 + 3 * count_treatments(node_counts)) ||
+      imbalance <= divide_counts(smaller_row_count, 100))
+    return;
   throw_invalid_input(
       "cannot estimate uplift in node {}{}: treatment assignment depends on column {}; the treatment shares are {} on "
       "one side and {} on the other; {} (treatment.check_balance=false skips this check)",

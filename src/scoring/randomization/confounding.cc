@@ -63,9 +63,9 @@ Rational predict_rate(CountSpan totals, std::span<const CountSpan> groups, uint3
   return sum_terms(groups, predict_positives) / count_treatment_rows(totals, treatment);
 }
 
-bool has_biased_uplift(CountSpan totals, std::span<const CountSpan> groups) {
+bool has_biased_uplift(CountSpan totals, std::span<const CountSpan> groups, const Rational& design_effect) {
   const Rational rate = divide_counts(count_positives(totals), count_rows(totals));
-  const Rational label_variance = rate * (1 - rate);
+  const Rational label_variance = design_effect * rate * (1 - rate);
   const Rational control_rate = predict_rate(totals, groups, 0);
   for (uint32_t treatment = 1; treatment < count_treatments(totals); ++treatment) {
     const uint64_t row_count = count_treatment_rows(totals, treatment);
@@ -111,7 +111,7 @@ std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_
   return sum_groups(kind, histogram);
 }
 
-std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> groups) {
+std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> groups, const Rational& design_effect) {
   std::vector<CountSpan> nonempty_groups;
   ClassCounts totals;
   for (const ClassCounts& counts : groups) {
@@ -125,16 +125,17 @@ std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> 
   for (uint32_t treatment = 1; treatment < count_treatments(totals); ++treatment) {
     if (count_treatment_rows(totals, treatment) > 0) limit += 2 * (nonempty_groups.size() - 1);
   }
-  if (bound_imbalance(totals, nonempty_groups) <= static_cast<double>(limit)) return std::nullopt;
-  if (!has_biased_uplift(totals, nonempty_groups)) return std::nullopt;
-  Rational excess = sum_terms(nonempty_groups, std::bind_front(compute_imbalance, CountSpan(totals))) - limit;
+  const Rational widened_limit = design_effect * limit;
+  if (bound_imbalance(totals, nonempty_groups) <= widened_limit.get_d()) return std::nullopt;
+  if (!has_biased_uplift(totals, nonempty_groups, design_effect)) return std::nullopt;
+  Rational excess = sum_terms(nonempty_groups, std::bind_front(compute_imbalance, CountSpan(totals))) - widened_limit;
   if (excess <= 0) return std::nullopt;
   return excess;
 }
 
 std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups,
-                                              const RangeAdvice& advice) {
-  const std::optional<Rational> excess = compute_confounding_excess(groups);
+                                              const Rational& design_effect, const RangeAdvice& advice) {
+  const std::optional<Rational> excess = compute_confounding_excess(groups, design_effect);
   return excess ? std::optional(encode_confounding_entry(column_name, *excess, advice)) : std::nullopt;
 }
 

@@ -29,11 +29,11 @@ std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_
 
 // Returns the excess of `groups` if it is positive and the imbalance moves an uplift by more than its standard error.
 // Groups and treatments without rows are ignored. Returns nothing if the control has no rows.
-std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> groups);
+std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> groups, const Rational& design_effect);
 
 // Returns a step result with the column's name, excess and `advice`, or nothing if the column passes the check.
 std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups,
-                                              const RangeAdvice& advice = {});
+                                              const Rational& design_effect, const RangeAdvice& advice = {});
 
 // Returns the entry of a column with a positive `excess`.
 Bytes encode_confounding_entry(std::string_view column_name, const Rational& excess, const RangeAdvice& advice = {});

@@ -216,11 +216,13 @@ std::optional<JointImbalance> find_joint_imbalance(const JointSums& sums) {
   if (sums.differences.size() < 2) return std::nullopt;
   const double outcome_correlation = ScoreTable(sums, 1).compute_label_correlation();
   for (uint32_t treatment = 1; treatment < sums.differences.size(); ++treatment) {
-    const double z_score = ScoreTable(sums, treatment).compute_z_score();
+    const double z_score = ScoreTable(sums, treatment).compute_z_score() / std::sqrt(sums.design_effect);
     if (z_score * z_score > kMinSquaredZScore && std::abs(z_score) * outcome_correlation > kMinOutcomeBias) {
       return JointImbalance{treatment, z_score};
     }
   }
+  // The other rows of a row's subject enter its propensity score, which would then predict a treatment that they share.
+  if (sums.design_effect > 1) return std::nullopt;
   const ScoreTable propensities(sums, 0);
   const double z_score = propensities.compute_z_score();
   const double correlation = std::abs(propensities.compute_label_correlation());

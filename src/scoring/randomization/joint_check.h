@@ -62,6 +62,7 @@ struct JointSums {
   size_t class_count = 0;
   std::span<const double> differences;  // Of all columns, at the scale of the summed scores.
   CountSpan counters;                   // The ScoreSums by score, stratum and class.
+  double design_effect = 1;
 };
 
 struct JointImbalance {

@@ -32,7 +32,9 @@ inline Criterion get_default_criterion(const Settings& settings) { return list_s
 
 // Returns the gain that an interaction split must exceed.
 inline uint32_t get_min_interaction_gain(const Settings& settings) {
-  return 2 * (std::bit_width(settings.features.size()) + settings.get_treatment_count() + 2);
+  const uint32_t gain = 2 * (std::bit_width(settings.features.size()) + settings.get_treatment_count() + 2);
+  const Rational& factor = settings.treatment.design_effect;
+  return mpz_class((gain * factor.get_num() + factor.get_den() - 1) / factor.get_den()).get_ui();
 }
 
 inline bool uses_payoff(Criterion criterion) {

@@ -99,14 +99,15 @@ std::optional<Rational> compute_propensity_excess(const Settings& settings, Tota
     estimate += compute_group_term<double>(settings, root, group);
   });
   check_sum_conservation(totals, root);
+  const Rational widened_limit = settings.treatment.design_effect * limit;
   // docs/scoring-filter.md bounds the error.
-  if (estimate * (1 + 0x1p-16) + 1 <= static_cast<double>(limit)) return std::nullopt;
+  if (estimate * (1 + 0x1p-16) + 1 <= widened_limit.get_d()) return std::nullopt;
   mpz_class scaled_sum = 0;
   visit_groups([&](TotalsView group) {
     const auto term = compute_group_term<Rational>(settings, root, group);
     scaled_sum += (term.get_num() << kTermFractionBits) / term.get_den();
   });
-  const Rational excess = (Rational(scaled_sum) >> kTermFractionBits) - limit;
+  const Rational excess = (Rational(scaled_sum) >> kTermFractionBits) - widened_limit;
   return excess > 0 ? std::optional(excess) : std::nullopt;
 }
 

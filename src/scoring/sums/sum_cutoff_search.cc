@@ -35,7 +35,8 @@ class ObjectiveBounds {
       : settings_(settings),
         cutoff_(cutoff),
         bounds_(settings, /*baseline=*/0),
-        z_score_(cutoff.min_z_score.get_d()),
+        z_score_(
+            std::sqrt(Rational(cutoff.min_z_score * cutoff.min_z_score * settings.treatment.design_effect).get_d())),
         boxes_(settings.get_treatment_count()),
         variances_(boxes_.size()) {}
 
@@ -70,7 +71,7 @@ class ObjectiveBounds {
   const Settings& settings_;
   const CutoffSettings& cutoff_;
   SumBounds bounds_;
-  double z_score_;
+  double z_score_;  // Times the square root of the design effect.
   std::vector<TreatmentBox> boxes_;
   std::vector<RealBounds> variances_;
 };

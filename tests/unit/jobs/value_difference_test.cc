@@ -39,7 +39,7 @@ TEST_P(ValueDifferenceTest, IntervalCoversTheTrueDifference) {
   policy.settings.treatment.values = {"control", "a", "b", "c"};
   policy.settings.payoffs = {{0, 10}, {-1, 9}, {-1, 12}, {2, -5}};
   policy.nodes = {{.stratum = "first"}, {.stratum = "second"}};
-  const ValueDifference difference(policy);
+  const ValueDifference difference(policy, policy.settings);
 
   std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   std::array<std::discrete_distribution<uint32_t>, 2> offers = {{{1, 1, 1, 1}, {4, 1, 1, 2}}};

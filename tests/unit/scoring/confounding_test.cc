@@ -12,8 +12,10 @@ namespace {
 BinCounts create_separated_groups(uint64_t row_count) { return {{row_count, 0, 0, 0}, {0, 0, 0, row_count}}; }
 
 TEST(ConfoundingTest, RequiresPositiveExcess) {
-  EXPECT_EQ(compute_confounding_excess(create_separated_groups(41)), std::nullopt);
-  EXPECT_EQ(compute_confounding_excess(create_separated_groups(42)).value(), 1);
+  EXPECT_EQ(compute_confounding_excess(create_separated_groups(41), 1), std::nullopt);
+  EXPECT_EQ(compute_confounding_excess(create_separated_groups(42), 1).value(), 1);
+  EXPECT_EQ(compute_confounding_excess(create_separated_groups(3 * 41), 3), std::nullopt);
+  EXPECT_EQ(compute_confounding_excess(create_separated_groups(3 * 42), 3).value(), 3);
 }
 
 TEST(ConfoundingTest, RequiresBiasAboveStandardError) {
@@ -23,14 +25,15 @@ TEST(ConfoundingTest, RequiresBiasAboveStandardError) {
     const uint64_t high = 10'000 + shift;
     return BinCounts{{low, high, 3 * low, 3 * high}, {3 * high, 3 * low, high, low}};
   };
-  EXPECT_FALSE(compute_confounding_excess(create_groups(50)).has_value());
-  EXPECT_TRUE(compute_confounding_excess(create_groups(51)).has_value());
+  EXPECT_FALSE(compute_confounding_excess(create_groups(50), 1).has_value());
+  EXPECT_TRUE(compute_confounding_excess(create_groups(51), 1).has_value());
 }
 
 TEST(ConfoundingTest, IgnoresGroupsAndTreatmentsWithoutRows) {
-  EXPECT_EQ(compute_confounding_excess(BinCounts{{42, 0, 0, 0, 0, 0}, ClassCounts(6), {0, 0, 0, 0, 0, 42}}).value(), 1);
-  EXPECT_EQ(compute_confounding_excess(BinCounts{{0, 0, 99, 0, 0, 0}, {0, 0, 0, 0, 0, 99}}), std::nullopt);
-  EXPECT_EQ(compute_confounding_excess({}), std::nullopt);
+  EXPECT_EQ(compute_confounding_excess(BinCounts{{42, 0, 0, 0, 0, 0}, ClassCounts(6), {0, 0, 0, 0, 0, 42}}, 1).value(),
+            1);
+  EXPECT_EQ(compute_confounding_excess(BinCounts{{0, 0, 99, 0, 0, 0}, {0, 0, 0, 0, 0, 99}}, 1), std::nullopt);
+  EXPECT_EQ(compute_confounding_excess({}, 1), std::nullopt);
 }
 
 TEST(ConfoundingTest, GroupsOnlyNumericColumnsWithAtLeast256Edges) {
@@ -48,9 +51,9 @@ TEST(ConfoundingTest, GroupsOnlyNumericColumnsWithAtLeast256Edges) {
 }
 
 TEST(ConfoundingTest, NamesFirstColumnWithGreatestExcessInAnyMergeOrder) {
-  std::array entries = {create_confounding_entry("a", create_separated_groups(50)).value(),
-                        create_confounding_entry("b", create_separated_groups(51)).value(),
-                        create_confounding_entry("c", create_separated_groups(51)).value()};
+  std::array entries = {create_confounding_entry("a", create_separated_groups(50), 1).value(),
+                        create_confounding_entry("b", create_separated_groups(51), 1).value(),
+                        create_confounding_entry("c", create_separated_groups(51), 1).value()};
   do {
     Bytes merged = entries[0];
     for (const Bytes& entry : entries) merge_confounding_entry(entry, merged);

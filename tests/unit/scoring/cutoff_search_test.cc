@@ -121,8 +121,8 @@ TEST(CutoffObjectiveTest, IsUndefinedWithoutBothLabelsOrControlRows) {
 }
 
 TEST(CutoffObjectiveTest, AcceptsEmptySelectionOnlyWithoutMinimumFraction) {
-  EXPECT_TRUE(SelectionConstraints({}, 10).accepts_selection(0, 0));
-  EXPECT_FALSE(SelectionConstraints({.min_selected_fraction = Rational(1, 100)}, 10).accepts_selection(0, 0));
+  EXPECT_TRUE(SelectionConstraints({}, 10, 1).accepts_selection(0, 0));
+  EXPECT_FALSE(SelectionConstraints({.min_selected_fraction = Rational(1, 100)}, 10, 1).accepts_selection(0, 0));
 }
 
 }  // namespace

@@ -80,7 +80,7 @@ TEST(EvidenceTest, AcceptsRateAtExactlyRateZScore) {
   // The standard error of 400 rows at either limit is 8 positives.
   CutoffSettings cutoff{.min_positive_rate = Rational(1, 5), .max_positive_rate = Rational(4, 5), .rate_z_score = 2};
   for (const uint64_t margin : {16, 17}) {
-    const SelectionConstraints constraints(cutoff, 400);
+    const SelectionConstraints constraints(cutoff, 400, 1);
     for (uint64_t positive_count = 0; positive_count <= 400; ++positive_count) {
       EXPECT_EQ(constraints.accepts_selection(400, positive_count),
                 positive_count >= 80 + margin && positive_count <= 320 - margin);
