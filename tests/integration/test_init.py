@@ -7,6 +7,7 @@ import re
 import numpy as np
 import pyarrow as pa
 import pytest
+from support.amounts import create_logged_table
 from support.jobs import create_table, replace_values, write_job
 from support.program import run_command, start_command
 
@@ -276,3 +277,31 @@ def test_stops_at_weight_that_determines_the_label(tmp_path, run_init, name):
     assert f'"{name}" resembles a sampling weight' in run_init("--label=accepted", exit_code=2).stderr
     for option in ("--exclude", "--after"):
         assert draft_job(run_init, option, name)["features"] == ["x"]
+
+
+def test_drafts_constraints(cluster, tmp_path):
+    write_job(tmp_path, {}, [create_logged_table(6000).drop_columns("weight")])
+    arguments = ["init", tmp_path / "data", "--treatment=offer", "--control=control", *cluster.arguments]
+    arguments += ["--outcome=profit", "--resolution=0.01", "--propensity=propensity"]
+    limits = ["--cost=a=15", "--max-share=a=0.2", "--max-cost=9000", "--max-rate=accepted=0.5", "--score=x"]
+    run_command(*arguments, *limits, "--output", tmp_path / "drafted.json")
+    job = json.loads((tmp_path / "drafted.json").read_text())
+    assert job["features"] == ["channel", "x", "z"]
+    assert job["constraints"] == {
+        "score": "x",
+        "select": "above",
+        "limits": [
+            {"treatments": ["a"], "max_share": "0.2"},
+            {"max_cost": "9000"},
+            {"column": "accepted", "max_rate": "0.5"},
+        ],
+    }
+    assert len(json.loads(cluster.compute_policy(tmp_path / "drafted.json"))["allocation"]["limits"]) == 3
+    for option, message in [
+        ("--score=x", "--score requires --max-share"),
+        ("--max-share=0.2", "expected TREATMENT=SHARE"),
+        ("--max-share=c=0.2", "$.constraints.limits[0].treatments"),
+        ("--max-cost=5", "--max-cost requires --cost"),
+        ("--max-rate=default=0.1", 'no column "default"'),
+    ]:
+        assert message in run_command(*arguments, "--after=accepted", option, exit_code=2).stderr

@@ -5,6 +5,7 @@ from collections import Counter
 from fractions import Fraction
 
 from dataset import InputError
+from fingerprint import mix64
 
 MAX_DESIGN_EFFECT = 10**7
 
@@ -13,9 +14,7 @@ def compute_subject_hash(subject: str) -> int:
     value = 0xCBF29CE484222325
     for byte in subject.encode():
         value = (value ^ byte) * 0x100000001B3 % 2**64
-    value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 % 2**64
-    value = (value ^ value >> 27) * 0x94D049BB133111EB % 2**64
-    return value ^ value >> 31
+    return mix64(value)
 
 
 def compute_design_effect(subjects: list[str]) -> Fraction:

@@ -10,6 +10,7 @@
 #include "cli/commands/commands.h"
 #include "cli/files.h"
 #include "cli/init/category_check.h"
+#include "cli/init/constraint_options.h"
 #include "cli/init/feature_selection.h"
 #include "cli/init/policy_draft.h"
 #include "cli/options/role_options.h"
@@ -34,6 +35,7 @@ struct InitOptions {
   std::string treatment_column;
   std::string control;
   RoleOptions roles;
+  ConstraintOptions constraints;
   FeatureOptions features;
   bool has_distinct_spellings = false;
   PolicyDraftOptions policy;
@@ -165,7 +167,8 @@ void draft_features(ClusterClient& client, const InitOptions& options, nlohmann:
     if (condition.comparison == Comparison::kEqual) features.excluded_columns.push_back(condition.column);
   }
   std::set<std::string> reserved_columns = {options.get_target_column(), options.treatment_column,
-                                            options.roles.weight_column, options.roles.propensity_column};
+                                            options.roles.weight_column, options.roles.propensity_column,
+                                            options.constraints.get_rate_column()};
   reserved_columns.erase("");
   FeatureSelection selection(description, reserved_columns, features);
   if (!selection.get_candidates().empty()) {
@@ -212,6 +215,8 @@ Draft draft_from_policy(const InitOptions& options) {
     throw_refused(
         "--from keeps the columns of the policy's job, so it excludes the options that select columns or values");
   }
+  if (!options.constraints.build_constraints().is_null())
+    throw_refused("--from excludes --max-share, --max-cost and --max-rate; edit `constraints` in the drafted job");
   const nlohmann::json job = draft_job_from_policy(options.policy, options.input, options.cluster);
   check_output_path(options.output_path, list_input_paths(options.cluster, {}, job.at("input")));
   Draft draft = {{"format", job.at("format")}, {"input", nullptr}};
@@ -229,6 +234,10 @@ Draft draft_from_data(const InitOptions& options) {
   if (!has_outcome && roles.contains("costs")) throw_refused("--cost requires --outcome");
   if (options.treatment_column.empty() && (has_outcome || roles.contains("propensity_column")))
     throw_refused("--outcome and --propensity require --treatment");
+  const nlohmann::json constraints = options.constraints.build_constraints();
+  if (options.treatment_column.empty() && !constraints.is_null())
+    throw_refused("--max-share, --max-cost and --max-rate require --treatment");
+  if (!options.constraints.max_cost.empty() && !roles.contains("costs")) throw_refused("--max-cost requires --cost");
   if (!options.policy.regrown_nodes.empty()) throw_refused("--regrow requires --from");
   if (options.treatment_column.empty() && !options.control.empty()) throw_refused("--control requires --treatment");
   if (options.treatment_column == options.label_column)
@@ -258,11 +267,15 @@ Draft draft_from_data(const InitOptions& options) {
                    {"min_leaf_rows", TreeSettings().min_leaf_rows},
                    {"runner_up_count", kDraftRunnerUpCount}};
   draft["cutoffs"] = Draft::array();
+  for (const std::string& name : {options.constraints.score_column, options.constraints.get_rate_column()}) {
+    if (!name.empty()) check_column_exists(description, name);
+  }
+  if (!constraints.is_null()) draft["constraints"] = constraints;
   draft_features(client, options, job, description, draft);
   if (job.contains("types")) draft_types(job.at("types"), draft);
   nlohmann::json resolved_job = draft;
   resolved_job["input"] = job.at("input");
-  if (!roles.empty()) std::ignore = parse_job(resolved_job);
+  if (!roles.empty() || !constraints.is_null()) std::ignore = parse_job(resolved_job);
   for (const auto& [column_name, tokens] : check_categories(client, resolved_job, !options.has_distinct_spellings)) {
     fmt::println(stderr, "column {:?}: {} will be missing; if these are categories, pass --distinct-spellings",
                  column_name, tokens);
@@ -296,6 +309,7 @@ void add_init_command(CommandLine parent) {
   command.add_option("--treatment", options->treatment_column, "Column with the treatment, if there is one");
   command.add_option("--control", options->control, "The control's value in that column. Default: a prompt");
   options->roles.add_options(command);
+  options->constraints.add_options(command);
   command.add_option("--strata", options->features.strata_column,
                      "Column within whose values the treatments were randomized");
   command.add_option("--subject", options->features.subject_column,

@@ -8,6 +8,13 @@
 
 namespace exactsplit {
 
+std::pair<std::string, std::string> split_assignment(std::string_view option, const std::string& text,
+                                                     std::string_view expected_form) {
+  const size_t separator = text.rfind('=');
+  if (separator == std::string::npos) throw_refused("invalid {} {:?}: expected {}", option, text, expected_form);
+  return {text.substr(0, separator), text.substr(separator + 1)};
+}
+
 void RoleOptions::add_options(CommandLine command) {
   command.add_option("--outcome", outcome_column, "Column with an amount, such as a profit, that replaces the label");
   command.add_option("--resolution", resolution, "The unit to which that amount is rounded, such as 0.01");
@@ -27,9 +34,8 @@ nlohmann::json RoleOptions::build_parameters() const {
   if (!weight_column.empty()) parameters["weight_column"] = weight_column;
   if (!propensity_column.empty()) parameters["propensity_column"] = propensity_column;
   for (const std::string& cost : costs) {
-    const size_t separator = cost.rfind('=');
-    if (separator == std::string::npos ||
-        !parameters["costs"].emplace(cost.substr(0, separator), cost.substr(separator + 1)).second)
+    const auto [treatment, value] = split_assignment("--cost", cost, "TREATMENT=COST");
+    if (!parameters["costs"].emplace(treatment, value).second)
       throw_refused("invalid --cost {:?}: expected TREATMENT=COST, once for each treatment", cost);
   }
   return parameters;

@@ -2,11 +2,18 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "cli/command_line.h"
 
 namespace exactsplit {
+
+// Returns the parts of `text` before and after its last "=". Without one, throws kRefused, naming the `option` and its
+// `expected_form`.
+std::pair<std::string, std::string> split_assignment(std::string_view option, const std::string& text,
+                                                     std::string_view expected_form);
 
 // The options that name the outcome, costs, weights and propensities of rows.
 struct RoleOptions {
