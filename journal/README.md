@@ -136,6 +136,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [The cost of an evaluation](evaluation-cost.md)
 - [Qini curves](qini.md)
 - [Repeated rows](repeated-rows.md)
+- [A design effect for repeated customers](subjects.md)
 - [Champion and challenger](champion.md)
 - [Refusing drift in `apply`](drift-refusal.md)
 - [The output units of apply](apply-output.md)
