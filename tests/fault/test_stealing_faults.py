@@ -29,6 +29,8 @@ def reset_nodes(cluster):
     for node in cluster.nodes.values():
         node.restart_process()
         del node.workers[:-1]
+    # A repeated case would run with reuse_histograms=false, which omits the edge lookup and shifts the step indices.
+    cluster.client.case_names.clear()
 
 
 @contextlib.contextmanager
