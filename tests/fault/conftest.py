@@ -26,7 +26,7 @@ def near_tie_case(tmp_path_factory):
 def file_fault_library(tmp_path_factory):
     library_path = tmp_path_factory.mktemp("library") / "file_faults.so"
     subprocess.run(
-        ["cc", "-shared", "-fPIC", "-o", library_path, Path(__file__).with_name("file_faults.c")], check=True
+        ["cc", "-shared", "-fPIC", "-o", library_path, Path(__file__).with_name("file_faults.c"), "-ldl"], check=True
     )
     return library_path
 

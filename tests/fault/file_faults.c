@@ -4,10 +4,12 @@
 // first injection creates the link FAULT.injected, whose target is the process id.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <limits.h>
+#include <linux/aio_abi.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdbool.h>
@@ -153,16 +155,60 @@ ssize_t read(int descriptor, void* buffer, size_t size) {
   return syscall(SYS_read, descriptor, buffer, size);
 }
 
-ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+// Returns the offset from which to read, or -1 if the read fails with errno.
+static off_t begin_read(int descriptor, off_t offset) {
   block_while_enabled("blocked_read", descriptor);
   if (match_descriptor("crash_on_read", descriptor)) abort();
   if (match_descriptor("read_error", descriptor)) return return_error(EIO);
   // Longer than a worker withholds the rows that it has failed to read.
   if (match_descriptor("slow_read_error", descriptor)) return sleep(7), return_error(EIO);
-  if (offset > 0 && match_descriptor("misdirected_read", descriptor)) offset = 0;
-  const ssize_t read_size = syscall(SYS_pread64, descriptor, buffer, size, offset);
+  return offset > 0 && match_descriptor("misdirected_read", descriptor) ? 0 : offset;
+}
+
+static ssize_t end_read(int descriptor, void* buffer, ssize_t read_size) {
   if (read_size > 0 && match_descriptor("flipped_bit", descriptor)) ((char*)buffer)[read_size / 2] ^= 4;
   return read_size;
+}
+
+ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  offset = begin_read(descriptor, offset);
+  return offset < 0 ? -1 : end_read(descriptor, buffer, syscall(SYS_pread64, descriptor, buffer, size, offset));
+}
+
+// Applies the faults of pread to a completed asynchronous read. "batched_read" only records that one has occurred.
+static void inject_into_event(struct io_event* event) {
+  const struct iocb* request = (const struct iocb*)event->obj;
+  const int descriptor = request->aio_fildes;
+  void* buffer = (void*)request->aio_buf;
+  match_descriptor("batched_read", descriptor);
+  const off_t offset = begin_read(descriptor, request->aio_offset);
+  if (offset != request->aio_offset)
+    event->res = offset < 0 ? -errno : syscall(SYS_pread64, descriptor, buffer, request->aio_nbytes, offset);
+  end_read(descriptor, buffer, event->res);
+}
+
+// The C library has no functions for Linux's asynchronous I/O. "partial_submission" accepts half of the requests.
+long syscall(long number, ...) {
+  static long (*_Atomic next_syscall)(long, ...);
+  if (!next_syscall) next_syscall = dlsym(RTLD_NEXT, "syscall");
+  long values[6];
+  va_list arguments;
+  va_start(arguments, number);
+  for (int index = 0; index < 6; ++index) values[index] = va_arg(arguments, long);
+  va_end(arguments);
+  if (number == SYS_io_submit && match_descriptor("partial_submission", (*(struct iocb**)values[2])->aio_fildes))
+    values[1] /= 2;
+  const long result = next_syscall(number, values[0], values[1], values[2], values[3], values[4], values[5]);
+  for (long index = 0; number == SYS_io_getevents && index < result; ++index)
+    inject_into_event((struct io_event*)values[3] + index);
+  return result;
+}
+
+// With "small_memory", the machine has 64 MiB, so that even few blocks exceed the page cache and use direct I/O.
+long sysconf(int name) {
+  extern long __sysconf(int name);
+  return name == _SC_PHYS_PAGES && match_path("small_memory", "") != kNone ? (64 << 20) / getpagesize()
+                                                                           : __sysconf(name);
 }
 
 ssize_t preadv(int descriptor, const struct iovec* parts, int count, off_t offset) {

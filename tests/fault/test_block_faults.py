@@ -12,6 +12,7 @@ from promise_check.workload import Case
 from support.jobs import generate_job
 
 BLOCK_FILES = "*.blocks"
+READ_FAULTS = ["flipped_bit", "misdirected_read", "read_error", "blocked_read"]
 
 
 @pytest.fixture(scope="module")
@@ -33,13 +34,24 @@ def cite_manifest(case, summary):
     return replace(case, job=job | {"manifest": summary["manifest"]})
 
 
-@pytest.mark.parametrize("fault", ["flipped_bit", "misdirected_read", "read_error", "blocked_read"])
+@pytest.mark.parametrize("fault", READ_FAULTS)
 def test_search_survives_failing_block_reads(tmp_path, case, file_faults, fault):
     with FaultCluster(tmp_path) as cluster:
         (node,) = cluster.add_nodes(1, launcher=file_faults.launcher)
         _, search = prepare_case(node.worker, case)
         node.restart_process()
         with file_faults.enable_fault("uncached_file", BLOCK_FILES), file_faults.enable_fault(fault, BLOCK_FILES):
+            assert cluster.run_job(search)["state"] == "succeeded"
+
+
+@pytest.mark.parametrize("fault", [*READ_FAULTS, "partial_submission"])
+def test_search_survives_failing_batches_of_direct_reads(tmp_path, case, file_faults, fault):
+    with FaultCluster(tmp_path) as cluster:
+        (node,) = cluster.add_nodes(1, launcher=file_faults.launcher)
+        _, search = prepare_case(node.worker, case)
+        with file_faults.enable_fault("small_memory", "*"):
+            node.restart_process()
+        with file_faults.enable_fault("batched_read", BLOCK_FILES), file_faults.enable_fault(fault, BLOCK_FILES):
             assert cluster.run_job(search)["state"] == "succeeded"
 
 
