@@ -7,7 +7,7 @@
 `tests/fault/test_job_mix.py` sends about 86 jobs for each seed, in overlapping bursts, while workers fail, blocks are dropped or corrupted, and files change.
 Each job differs from another in one setting, since that is what an incomplete cache key confuses. The expected outcome comes from a new worker.
 
-It found no wrong result, and one starvation. **A job of high priority whose file was deleted kept all others out.** "The end of the queue" was only the end of its
+In 36 seeds it found no wrong result. An earlier run found one starvation. **A job of high priority whose file was deleted kept all others out.** "The end of the queue" was only the end of its
 priority: it released its memory after 20 failure timeouts, resumed at once, and suspended the job that had just started. Such a job now ranks as `low` until it
 has run for 20 failure timeouts. The price is that an urgent job which meets an outage of its input then waits for the others.
 
