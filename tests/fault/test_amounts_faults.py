@@ -42,11 +42,12 @@ def test_result_is_exact_after_fault_within_step(tmp_path, logged_case, phase, i
 
 
 @pytest.fixture(scope="module")
-def budget_case(tmp_path_factory):
+def budget_case(request, tmp_path_factory):
+    """Constraints accept propensities or weights, but not both. The parameter replaces keys of the job."""
     directory, random = tmp_path_factory.mktemp("budget"), np.random.default_rng(1)
     limits = [{"treatments": ["a"], "max_share": "0.2"}, {"column": "defaulted", "max_rate": "0.3"}]
     constraints = {"score": "x", "select": "above", "limits": limits}
-    job = create_logged_job(max_bins=16, cutoffs=None, constraints=constraints)
+    job = create_logged_job(max_bins=16, cutoffs=None, constraints=constraints, **getattr(request, "param", {}))
     table = create_logged_table(ROW_COUNT, defaulted=random.binomial(1, 0.1, ROW_COUNT)).drop_columns("accepted")
     job = write_layout(directory, "budget", job, ROW_COUNT, tables=split_evenly(table, 8))
     job_path = directory / "budget/job.json"
@@ -55,6 +56,10 @@ def budget_case(tmp_path_factory):
     return case.replace_input(paths=[str(directory / "budget/data")])
 
 
+WEIGHTED_JOB = {"weight_column": "weight", "treatment": {"propensity_column": None, "check_balance": False}}
+
+
+@pytest.mark.parametrize("budget_case", [{}, WEIGHTED_JOB], ids=["propensities", "weights"], indirect=True)
 @pytest.mark.parametrize("inject_fault", NODE_FAULTS)
 @pytest.mark.parametrize("step_offset", [0, 1], ids=["selections", "events"])
 def test_allocation_is_exact_after_fault_within_step(tmp_path, budget_case, step_offset, inject_fault):

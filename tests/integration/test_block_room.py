@@ -97,7 +97,8 @@ def test_search_sends_no_block_that_lacks_room(create_cluster):
 
 
 @pytest.mark.parametrize("is_local", [True, False])
-def test_second_copies_are_fetched_only_for_unreadable_rows(create_cluster, is_local):
+def test_second_copies_are_fetched_only_for_unreadable_rows(create_cluster, job_path, is_local):
+    input_bytes = sum(path.stat().st_size for path in job_path.parent.glob("data/*"))
     cluster = create_cluster(is_local)
     cluster.shuffle_blocks(second_copy_percent=0)
     for percent, copied_fraction in [(25, 0.25), (100, 0.75)]:
@@ -107,3 +108,4 @@ def test_second_copies_are_fetched_only_for_unreadable_rows(create_cluster, is_l
         assert report["block_bytes_sent"] == (pytest.approx(expected_bytes, rel=0.35) if is_local else 0)
         assert report["block_bytes_written"] == pytest.approx(expected_bytes, rel=0.35)
         assert (report["input_bytes_read"] < 0.1 * cluster.size_bytes) == is_local
+        assert report["input_bytes_read"] < 1.35 * copied_fraction * input_bytes

@@ -75,5 +75,5 @@ def test_second_holders_build_their_blocks(tmp_path, proxy):
         size_bytes = json.loads(workers[0].wait_for_result(job_path))["size_bytes"]
         report = workers[0].request_document(job_path + "/report")
         assert report["block_bytes_sent"] == 0
-        assert 1.25 < report["block_bytes_written"] / size_bytes < 2
+        assert 1.25 < report["block_bytes_written"] / size_bytes < 1.6
         assert workers[0].run_job(job, worker_count=2) == expected_policy
