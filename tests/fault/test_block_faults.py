@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 from dataclasses import replace
 
 import pytest
@@ -34,6 +35,13 @@ def cite_manifest(case, summary):
     return replace(case, job=job | {"manifest": summary["manifest"]})
 
 
+def assert_detected_errors(worker, fault):
+    """A flipped bit rarely changes the policy, so only the counter shows that it was detected."""
+    metrics = worker.send_request("GET", "/metrics").body.decode()
+    error_count = float(re.search(r"^exactsplit_block_errors_total (\S+)", metrics, re.MULTILINE)[1])
+    assert (error_count > 0) == (fault not in ("blocked_read", "partial_submission"))
+
+
 @pytest.mark.parametrize("fault", READ_FAULTS)
 def test_search_survives_failing_block_reads(tmp_path, case, file_faults, fault):
     with FaultCluster(tmp_path) as cluster:
@@ -42,6 +50,7 @@ def test_search_survives_failing_block_reads(tmp_path, case, file_faults, fault)
         node.restart_process()
         with file_faults.enable_fault("uncached_file", BLOCK_FILES), file_faults.enable_fault(fault, BLOCK_FILES):
             assert cluster.run_job(search)["state"] == "succeeded"
+        assert_detected_errors(node.worker, fault)
 
 
 @pytest.mark.parametrize("fault", [*READ_FAULTS, "partial_submission"])
@@ -53,6 +62,7 @@ def test_search_survives_failing_batches_of_direct_reads(tmp_path, case, file_fa
             node.restart_process()
         with file_faults.enable_fault("batched_read", BLOCK_FILES), file_faults.enable_fault(fault, BLOCK_FILES):
             assert cluster.run_job(search)["state"] == "succeeded"
+        assert_detected_errors(node.worker, fault)
 
 
 @pytest.mark.parametrize("fault", ["full_disk", "lost_write", "blocked_write"])
