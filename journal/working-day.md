@@ -38,6 +38,24 @@ taskset -c 0-15 python bench/evaluation_cost.py local/job.json --program NEW --w
 taskset -c 0-15 python bench/scheduling.py priority local/job.json --program NEW --workers 8 --freeze --skip-backlog
 ```
 
+## The day
+
+20 analysts send 3 requests each, with a mean think time of 2 s, beside a nightly job while a worker is killed. This was **far below the local size**, on 8 reserved cores of a
+busy machine: 4 workers x 2 threads at 1 GiB, tables of 1.2M and 0.4M x 400, and a nightly one of 1.2M. The trees had 23 to 32 leaves, but only 1 or 2 under the default criterion.
+The runs alternated, and all 61 digests were equal in each.
+
+| Program | Searches an hour | p50, s | p99 (the slowest of 57), s | Nightly job, s |
+|---|---|---|---|---|
+| Release 0.5.0 | 4,347, 4,610, 3,878 | 10.5, 10.1, 13.7 | 19.2, 18.8, 23.8 | 9.2, 6.2, 7.1 |
+| Now | 11,590, 11,441, 11,405 | 1.38, 1.47, 1.57 | 4.5, 4.3, 5.0 | 1.3, 1.3, 1.3 |
+
+One analyst thinks for 14.4 s of the new program's 18 s, so its searches an hour are a lower bound.
+
+```sh
+python bench/working_day.py t1/job.json t2/job.json --nightly t3/job.json --digests digests.json --workers 4 --requests 3 --think-time 2 \
+  --worker-options "--threads 2 --memory-limit 1GiB --disk-limit 500MiB" --program OLD --record   # Then without the last two options.
+```
+
 ## Left
 
 - A first evaluation costs 1.7 times a prepared `euclidean` search.
