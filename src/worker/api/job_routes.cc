@@ -26,6 +26,7 @@
 #include "worker/inventory/inventory_service.h"
 #include "worker/job_store/audit_log.h"
 #include "worker/job_store/job_store.h"
+#include "worker/membership/worker_directory.h"
 #include "worker/runtime/log.h"
 #include "worker/runtime/not_found_error.h"
 
@@ -150,10 +151,11 @@ HttpResponse create_repetition_response(ApiContext& context, const HttpRequest& 
 // Returns false for a repetition. Validation depends on the worker and on the store's present content, so it does not
 // apply to that.
 bool validate_unless_repeated(ApiContext& context, const HttpRequest& request, JobRecord& record,
-                              SubmissionMemory& memory) {
+                              SubmissionMemory& memory, JobStore::Submission& submission) {
   JobStore& job_store = context.services.job_store;
   const bool may_repeat = !record.request_id.empty();
-  if (may_repeat && job_store.probe_record(record.id) && job_store.repeat_submission(record)) return false;
+  if (may_repeat) submission = job_store.begin_submission(record);
+  if (submission.has_record && job_store.repeat_submission(record)) return false;
   try {
     check_queue_memory(context, request.body);
     validate_submission(context, request, record, memory);
@@ -175,7 +177,11 @@ HttpResponse accept_submission(ApiContext& context, const HttpRequest& request, 
   record.submission_time_ms = get_unix_time_ms();
   record.release = get_release();
   record.pool_id = job_store.get_pool_id();
-  if (validate_unless_repeated(context, request, record, memory)) {
+  if (JobStore::Submission submission{}; validate_unless_repeated(context, request, record, memory, submission)) {
+    // The job's first use of the workers' listing, in check_peer_views, then needs no round trip.
+    const auto worker_listing = std::async(std::launch::async | std::launch::deferred, [&] {
+      if (!record.listing.empty()) context.services.worker_directory.list_workers({});
+    });
     const uint64_t checksum = compute_checksum(encode_job_record(record));
     const bool is_pinned = pin_table_snapshot(context, record, checksum);
     const auto start_job = [&] {
@@ -184,7 +190,7 @@ HttpResponse accept_submission(ApiContext& context, const HttpRequest& request, 
       log_info(record.id, "accepted the job: kind={}", record.kind);
       context.engine.start_job(record.id, checksum, /*is_new=*/!is_pinned);
     };
-    if (job_store.submit_job(record, start_job)) {
+    if (job_store.submit_job(record, start_job, std::move(submission))) {
       return create_json_response(describe_job(record, nullptr), 201);
     }
   }

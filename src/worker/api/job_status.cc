@@ -30,6 +30,8 @@ constexpr milliseconds kOutcomeCheckInterval{1000};
 // Bounds of the exponential backoff while no worker reports progress.
 constexpr milliseconds kMinRetryDelay{5};
 constexpr milliseconds kMaxRetryDelay{250};
+// A request that waits also waits this long for a save on this worker, whose outcome it then need not read back.
+constexpr milliseconds kSaveTimeout{1500};
 constexpr milliseconds kMaxListingAge{5000};
 constexpr size_t kMaxCandidateCount = 3;
 
@@ -179,6 +181,8 @@ nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, mil
   JobWatcher watcher(context, record);
   for (milliseconds retry_delay = kMinRetryDelay;;) {
     const std::optional<JobProgress> progress = watcher.watch_job(limit_delay(kOutcomeCheckInterval));
+    if (timeout.count() != 0 && progress && progress->state == "running" && progress->phase == "save")
+      context.engine.wait_for_job(record.id, kSaveTimeout);
     auto outcome = job_store.find_own_outcome(record, start_time);
     if (!outcome) outcome = job_store.load_outcome(record);
     if (outcome) return describe_job(record, outcome.get());

@@ -1,5 +1,7 @@
 #include "worker/engine/outcome_writer.h"
 
+#include <future>
+
 #include "model/job.h"
 #include "model/manifest.h"
 #include "step/program_traits.h"
@@ -49,7 +51,8 @@ std::optional<VerifiedObject> verify_manifest_copy(const JobCompletion& completi
                               std::min(chunk_bytes, kChunkCount * kMinChunkBytes));
 }
 
-OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store) {
+void save_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store,
+                  const std::shared_future<bool>& is_record_stored) {
   const auto record = loader.get_definition().load_record();
   loader.evict_encoded_manifest();
   Outcome outcome;
@@ -64,6 +67,7 @@ OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, Jo
     run_concurrently(restore_inventory, build_outcome,
                      [&] { manifest_copy = verify_manifest_copy(completion, loader); });
   }
+  if (!is_record_stored.get()) return;
   // After a restore, a job that has written _SUCCESS has a new host or a later epoch.
   const bool may_be_restored = !completion.is_first_run || (completion.plan && completion.plan->get_epoch() > 1);
   outcome = resolve_outcome(
@@ -74,7 +78,8 @@ OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, Jo
     outcome.inventory_digest = completion.plan->get_content().job().inventory_digest();
   outcome.run_report.update(
       completion.report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000));
-  return call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome), manifest_copy); })->state;
+  const auto saved = call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome), manifest_copy); });
+  log_info(loader.get_job_id(), "outcome is durable: {}", get_state_name(saved->state));
 }
 
 // Throws kUnavailable unless the store takes a durable write. `plan` may be null.
@@ -91,7 +96,12 @@ void check_store_is_writable(const PlanPointer& plan, const JobLoader& loader) {
 }  // namespace
 
 void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store) {
-  if (!loader.get_definition().is_record_stored()) return;
+  const std::shared_future is_record_stored = std::async(std::launch::async | std::launch::deferred,
+                                                         [&] { return loader.get_definition().is_record_stored(); });
+  // The check overlaps the puts of content objects, which do no harm in a store that has lost the job.
+  const auto record = loader.get_definition().find_record();
+  if ((completion.error || !record || get_program_traits(record->kind).writes_output) && !is_record_stored.get())
+    return;
   // A restore in place may delete the object before clusters/. The job stays in the index, so it is adopted again.
   if (completion.error && loader.is_missing_object_restored()) {
     log_info(loader.get_job_id(), "error discarded, because a missing object has been restored: {}",
@@ -100,13 +110,12 @@ void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore&
   }
   loader.set_write_pending(true);
   try {
-    const OutcomeState state = save_outcome(completion, loader, job_store);
-    log_info(loader.get_job_id(), "outcome is durable: {}", get_state_name(state));
+    save_outcome(completion, loader, job_store, is_record_stored);
   } catch (const std::exception&) {
     // If the store accepts another write, the fault concerns only this job, and must not cost the worker its lease.
     check_store_is_writable(completion.plan, loader);
     loader.set_write_pending(false);
-    throw;
+    if (is_record_stored.get()) throw;
   }
   loader.set_write_pending(false);
 }

@@ -158,12 +158,16 @@ StoreSnapshot SnapshotLoader::load_snapshot(const LoadStoreSnapshot& request) {
       std::async(std::launch::async, [this] { return resources_.services.worker_directory.list_workers({}); });
   const bool is_new_job = is_new_job_.exchange(false);
   if (!is_new_job && !definition_.is_record_stored()) return {.has_outcome = true};
-  auto outcome = std::async(std::launch::async,
-                            [this] { return resources_.services.job_store.load_outcome(*definition_.load_record()); });
+  // The submission of a new job has just checked the store's marker, so a probe suffices.
+  auto has_outcome = std::async(std::launch::async, [this, is_new_job] {
+    JobStore& job_store = resources_.services.job_store;
+    const auto record = definition_.load_record();
+    return is_new_job ? job_store.has_outcome(*record) : job_store.load_outcome(*record) != nullptr;
+  });
   StoreSnapshot snapshot{.acceptor = definition_.load_record()->acceptor};
   if (!is_new_job) {
     snapshot.latest_plan = get_recovery_store().load_latest_plan();
-    if (outcome.get()) return {.has_outcome = true};
+    if (has_outcome.get()) return {.has_outcome = true};
   }
   if (!dataset_loader_.is_in_use()) {
     const std::lock_guard lock(mutex_);
@@ -178,7 +182,7 @@ StoreSnapshot SnapshotLoader::load_snapshot(const LoadStoreSnapshot& request) {
     const std::lock_guard lock(mutex_);
     snapshot.memory_refusal = snapshot_refusal_ = resources_.memory_budget.encode_refusal(error, snapshot.job);
   }
-  snapshot.has_outcome = is_new_job && outcome.get() != nullptr;
+  snapshot.has_outcome = is_new_job && has_outcome.get();
   snapshot.leased_workers = workers.get();
   return snapshot;
 }

@@ -1,5 +1,7 @@
 #include "worker/inventory/view_check.h"
 
+#include <algorithm>
+#include <chrono>
 #include <mutex>
 #include <utility>
 
@@ -9,6 +11,8 @@
 
 namespace exactsplit {
 namespace {
+
+constexpr std::chrono::milliseconds kMaxListingAge{1000};
 
 void check_comparison(const ViewComparison& comparison, const WorkerIdentity& worker, const ListingOrigin& origin) {
   if (comparison.conflict.empty()) return;
@@ -29,7 +33,10 @@ bool check_own_view(const InspectionPool& pool, const PathView& view) {
 std::vector<WorkerIdentity> check_peer_views(const InspectionPool& pool, const PathView& view) {
   constexpr size_t kMaxRequestCount = 32;
   std::vector<WorkerIdentity> holders;
-  std::vector<WorkerIdentity> pending_peers = pool.list_peers();
+  // A listing of the workers that is more recent than the view suffices. The viewer may have another clock.
+  const auto view_age = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now() -
+                                                                      view.origin.time.convert_to_time_point());
+  std::vector<WorkerIdentity> pending_peers = pool.list_peers(std::clamp(view_age, {}, kMaxListingAge));
   std::mutex mutex;
   // A peer that shares all directories needs no list of their files.
   for (const bool is_outline : {true, false}) {

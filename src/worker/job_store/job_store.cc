@@ -162,12 +162,23 @@ void JobStore::check_request_id_is_usable(const JobRecord& record) {
 
 bool JobStore::probe_record(const std::string& job_id) { return store_.probe_object(kRecordPrefix + job_id); }
 
-bool JobStore::submit_job(const JobRecord& record, const std::function<void()>& start_job) {
-  std::optional<JobReservation> reservation;
-  bool has_record = false;
-  run_concurrently([&] { store_.check_readable(); }, [&] { reservation.emplace(store_, pool_id_, record.id); },
-                   [&] { check_request_id_is_usable(record); }, [&] { has_record = probe_record(record.id); });
-  if (has_record && repeat_submission(record)) return false;
+JobStore::Submission JobStore::begin_submission(const JobRecord& record) {
+  Submission submission{};
+  run_concurrently([&] { store_.check_readable(); },
+                   [&] { submission.reservation = std::make_unique<JobReservation>(store_, pool_id_, record.id); },
+                   [&] { check_request_id_is_usable(record); },
+                   [&] { submission.has_record = probe_record(record.id); });
+  submission.age.restart();
+  return submission;
+}
+
+bool JobStore::submit_job(const JobRecord& record, const std::function<void()>& start_job, Submission submission) {
+  // Reservations expire, and a slow validation must not separate the puts from the check of the store's marker.
+  constexpr double kMaxSubmissionAgeSeconds = 1;
+  if (submission.age.get_seconds() > kMaxSubmissionAgeSeconds) submission.reservation.reset();
+  if (!submission.reservation) submission = begin_submission(record);
+  std::unique_ptr<JobReservation>& reservation = submission.reservation;
+  if (submission.has_record && repeat_submission(record)) return false;
   const std::string key = kRecordPrefix + record.id;
   const Bytes object = encode_object(encode_job_record(record));
   const ByteView bytes = ByteView(object).substr(object.find('\n') + 1);
@@ -186,10 +197,10 @@ bool JobStore::submit_job(const JobRecord& record, const std::function<void()>& 
     if (repeat_submission(record)) return false;
     throw_unavailable("cannot read the record of job_id={}, which the store reports as present", record.id);
   }
-  store_.put_unconfirmed(get_index_key(pool_id_, {.id = record.id, .checksum = checksum}), object);
   record_object_size(key, bytes.size());
   object_relay_.cache_object(append_checksum(key, checksum), Bytes(bytes));
   if (start_job) start_job();
+  store_.put_unconfirmed(get_index_key(pool_id_, {.id = record.id, .checksum = checksum}), object);
   run_concurrently([&] { store_.confirm_puts(); }, [&] { reservation.reset(); });
   return true;
 }

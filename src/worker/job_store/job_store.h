@@ -12,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/stopwatch.h"
 #include "store/object_reader.h"
 #include "worker/job_store/job_record.h"
 #include "worker/job_store/job_reservation.h"
@@ -51,10 +52,20 @@ class JobStore {
 
   [[nodiscard]] const std::string& get_pool_id() const { return pool_id_; }
 
+  // The result of a submission's first round trip. It counts toward the pool's limit until it is destroyed.
+  struct Submission {
+    std::unique_ptr<JobReservation> reservation;
+    bool has_record;  // May be false during an outage.
+    Stopwatch age;
+  };
+
+  // Lets a caller that must look for a repetition before it validates `record` share that round trip with submit_job.
+  Submission begin_submission(const JobRecord& record);
+
   // Makes the record and its index entry durable. Returns false if the same request was submitted before. Throws
   // kRefused if record.id belongs to a different request, and kUnavailable if the pool has kMaxUnfinishedJobCount
-  // other unfinished jobs. Neither error creates a job. Calls `start_job` as soon as a new job is indexed.
-  bool submit_job(const JobRecord& record, const std::function<void()>& start_job = {});
+  // other unfinished jobs. Neither error creates a job. Calls `start_job` as soon as a new job has its record.
+  bool submit_job(const JobRecord& record, const std::function<void()>& start_job = {}, Submission submission = {});
 
   // Takes one round trip, but may miss a record during an outage.
   bool probe_record(const std::string& job_id);
