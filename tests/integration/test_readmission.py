@@ -78,22 +78,28 @@ def test_small_job_passes_blocked_categorical_job(proxy, deployment):
 
 @pytest.mark.parametrize("is_requeued_before_cancellation", [True, False])
 def test_requeued_job_precedes_later_long_job(proxy, deployment, is_requeued_before_cancellation):
-    worker = deployment.start_worker()
-    job = upload_categorical_job(proxy, deployment, worker, 14)
-    long_job_path = start_long_job(deployment, worker, 3000, 10)
-    release_event = block_requests(proxy)
-    job_path = worker.submit_job(job)
-    worker.wait_for_worker_count(job_path, 1)
-    later_job_path = submit_queued_long_job(deployment, worker)
-    if is_requeued_before_cancellation:
-        release_event.set()
-        wait_until(lambda: worker.request_document(job_path)["state"] == "queued")
-    worker.request_document(long_job_path + "/cancel", b"")
-    if not is_requeued_before_cancellation:
-        worker.request_document(later_job_path + "?wait_ms=8000")  # Gives it the time to take the memory.
-        release_event.set()
-    worker.wait_for_result(job_path)  # The later job never ends.
-    worker.wait_for_worker_count(later_job_path, 1)
+    with deployment.start_checked_worker(512) as worker:
+        job = upload_categorical_job(proxy, deployment, worker, 14)
+        long_job_path = start_long_job(deployment, worker, 3000, 10)
+        release_event = block_requests(proxy)
+        job_path = worker.submit_job(job)
+        worker.wait_for_worker_count(job_path, 1)
+        later_job_path = submit_queued_long_job(deployment, worker)
+        if is_requeued_before_cancellation:
+            release_event.set()
+            wait_until(lambda: worker.request_document(job_path)["state"] == "queued")
+        worker.request_document(long_job_path + "/cancel", b"")
+        if not is_requeued_before_cancellation:
+            worker.request_document(later_job_path + "?wait_ms=8000")  # Gives it the time to take the memory.
+            release_event.set()
+        worker.wait_for_result(job_path)  # The later job never ends.
+        # It may have passed the earlier job, but must never have suspended it.
+        suspended_ids = {
+            record["job_id"] for record in worker.read_log_records() if "needs its memory" in record["message"]
+        }
+        assert suspended_ids <= {later_job_path.rpartition("/")[2]}
+        worker.wait_for_worker_count(later_job_path, 1)
+        worker.request_document(later_job_path + "/cancel", b"")
 
 
 @pytest.mark.parametrize("worker_count", [1, 3])

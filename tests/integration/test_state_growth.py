@@ -84,6 +84,12 @@ def create_wide_categorical_job(deployment, large_column_count):
     return create_categorical_job(deployment, columns)
 
 
+def run_job_alone(deployment, job):
+    (deployment.directory / "control").mkdir()
+    with Deployment(deployment.directory / "control") as control_deployment:
+        return control_deployment.start_worker().run_job(job)
+
+
 @pytest.mark.parametrize("worker_count", [1, 3])
 def test_job_that_outgrows_its_admission_passes_long_job(deployment, worker_count):
     job = create_wide_categorical_job(deployment, 2)
@@ -94,10 +100,24 @@ def test_job_that_outgrows_its_admission_passes_long_job(deployment, worker_coun
         job_path = worker.submit_job(job, worker_count=worker_count)
         policy = worker.wait_for_result(job_path)
         assert worker.request_document(long_job_path)["state"] == "running"
+        assert "suspending the job" not in worker.log_path.read_text()
         worker.request_document(long_job_path + "/cancel", b"")
-    (deployment.directory / "control").mkdir()
-    with Deployment(deployment.directory / "control") as control_deployment:
-        assert control_deployment.start_worker().run_job(job) == policy
+    assert run_job_alone(deployment, job) == policy
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_job_whose_state_is_denied_is_admitted_again_with_the_same_result(deployment, worker_count):
+    job = create_wide_categorical_job(deployment, 14)
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(deployment.start_checked_worker(512)) for _ in range(worker_count)]
+        worker = workers[-1]
+        long_job_path = start_long_job(deployment, worker, 3000, 10, worker_count)
+        job_path = worker.submit_job(job, worker_count=worker_count)
+        wait_until(lambda: "state needs more memory" in worker.request_document(job_path)["progress"]["detail"])
+        worker.request_document(long_job_path + "/cancel", b"")
+        policy = worker.wait_for_result(job_path)
+        assert worker.request_document(job_path + "/report")["epochs"] > 1
+    assert run_job_alone(deployment, job) == policy
 
 
 def test_jobs_whose_categories_do_not_fit_beside_long_job_wait_within_limit(deployment):
