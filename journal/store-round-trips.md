@@ -26,17 +26,35 @@ for, such as later plans, keep their lookup, because MinIO serializes the condit
 One rule is weaker. In a pool with at most 32 jobs, the two listings that count unfinished jobs overlap. The limit of 256 could be exceeded if over 220
 earlier submissions all ended between those two requests.
 
+## A second pass
+
+The chain then had 17 requests, and 2 more if the clients' poll of 500 ms ended during the save. Each gain is a count from the benchmark's list of requests.
+
+| Change | Serial requests saved |
+|---|---|
+| The lookup of a request id shares a round trip with the reservation. After a validation of over 1 s, both are repeated | 1 |
+| The job starts while its index entry is stored. The acknowledgment still follows both, and their barrier | 1 |
+| The workers are listed during the submission. A listing that is more recent than the input's view serves its comparison | 1 |
+| A new job probes for its outcome, without the three requests that prove an absence | None by itself, but it would have hidden one of the above |
+| The save checks the record while it stores the manifest | 1 |
+| A waiting status request outlasts a local save by up to 1.5 s | 2 |
+
+Together, in three alternating runs: **2.66 s** (all three), against 4.04 s (4.03 to 4.04) before.
+
+One behavior changes: an invalid submission with a request id now stores a reservation first, so it gets 503 instead of 400 while the store rejects writes.
+
 ## What remains
 
-The target is missed. The chain has 17 requests: the record's lookup, the reservation, the count, the record, the index entry, the leases, the
-inventory, the pin, the plan, the record's check, the manifest, its read, its copy, the save marker, the copies' check, the outcome and the barrier.
+The target is missed. The chain has 13 requests: the reservation, the count, the record, the inventory, the pin, the plan, the manifest, its read, its copy,
+the save marker, the copies' check, the outcome and the barrier. A job that cites a manifest adds up to five lookups of that.
 
 | Not done | Reason |
 |---|---|
 | Trust a recent marker check | It would assume that the server changes its volume at most once in that time, instead of once in an operation |
 | Put the record and its entry together | A refused request's entry could become the record after a restore |
 | Overlap the copies, the save marker and their check | A restore between them could leave an effective outcome without its bundle |
-| Reserve before validation, copy the manifest from memory, start the job before its entry | One request each, for more states. With all three, the chain would still have 13 |
+| Put the inventory and the pin together | After a crash between them, a job whose S3 input has changed would be refused |
+| Copy the manifest and the inventory from memory | The twelfth request, which would give about 2.5 s. The program would have to return its manifest's bytes |
 
 ## Listings
 
@@ -55,3 +73,6 @@ Among 10,000 jobs, at a load average above 100, `bench/job_listing.py` gives 0.5
 The first listing of a store takes 2.1 s with both. Among 100,000 jobs, a new worker takes 0.54 s (0.38 to 0.78), which misses the target of 0.3 s, and
 the first listing 17.6 s. A run of that size beside 0.5.0 did not end within 10 minutes.
 `test_large_store_is_listed_in_full_once_for_each_copy` shows that the records are no longer listed.
+
+Among 2,000 jobs a new worker takes 0.36 s on 4 cores, and the same worker again, without any barrier, 0.32 s. So the four requests for each listed job
+already exceed the target, and sharing the barriers would gain little.

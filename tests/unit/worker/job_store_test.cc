@@ -87,6 +87,25 @@ TEST_F(JobStoreTest, KeepsFirstRecordWhenRequestIsRepeated) {
   EXPECT_EQ(job_store_.load_record(record_.id)->acceptor, UINT64_MAX);
 }
 
+TEST_F(JobStoreTest, RemovesReservationOfAbandonedSubmission) {
+  {
+    const JobStore::Submission submission = job_store_.begin_submission(record_);
+    EXPECT_FALSE(submission.has_record);
+    EXPECT_EQ(node_.store->list("reservations/").size(), 1);
+  }
+  EXPECT_THAT(node_.store->list("reservations/"), IsEmpty());
+  EXPECT_THAT(job_store_.list_jobs(10), IsEmpty());
+}
+
+TEST_F(JobStoreTest, RepeatsRequestThatAnotherWorkerAcceptedDuringValidation) {
+  JobStore::Submission submission = job_store_.begin_submission(record_);
+  EXPECT_TRUE(open_job_store().submit_job(record_));
+  record_.acceptor = 5;
+  EXPECT_FALSE(job_store_.submit_job(record_, [] { ADD_FAILURE() << "the job started twice"; }, std::move(submission)));
+  EXPECT_EQ(node_.store->list("active/").size(), 1);
+  EXPECT_THAT(node_.store->list("reservations/"), IsEmpty());
+}
+
 TEST_F(JobStoreTest, RefusesDifferentRequestWithSameRequestId) {
   job_store_.submit_job(record_);
   record_.job_document["payoff"] = 1;
