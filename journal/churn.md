@@ -74,3 +74,27 @@ It waits a second for that renewal, but another worker that scans in this second
 the medians were 1.66x for 5 replacements and 3.41x for 15, with one timeout, against targets of 1.6x and 3x. The simulator had predicted
 1.2x and 2.1x for a pass of 15 s. In the short pass, 15 replacements come about as often as a new worker prepares its rows, and
 every tile waits for that. Untried: let the survivors count the lost rows until the replacement is ready.
+
+## With blocks and the grid
+
+`bench/churn.py --size local --signal kill`: 12M x 600 at depth 6, on 8 workers x 2 threads of an idle machine with 32 vCPUs. Three rounds, with one digest.
+The job is too small for a guess, so it counts six levels in about 10 s. The first takes 3 s, and sets the rate of the losses.
+
+| Killed and replaced | Ratios | Target |
+|---|---|---|
+| All, at 85% | 1.44, 1.07, 1.16 | 1.3 |
+| One, 5 times in a pass's duration | 3.38, 3.18, 3.55 | 1.6 |
+| One, 15 times | 3.87, 4.97, a timeout at 5 | 3 |
+
+These are no comparison with the job of depth 2 above. Replacing all workers had included an idle second, until a new worker's first scan.
+That scan now runs after 0.1 s, if the pool's index has an entry.
+
+**Steady churn misses its targets in the later levels.** With 5 replacements the first level takes 4 to 8 s, and the other five 24 to 30 s instead of 6 to 7.
+A lost holder takes its blocks with it, and the next level builds them again: an eighth of a pass for each loss, or 5/8 of the cluster's time at this rate.
+So a long job takes about 2.7x even if that work is shared perfectly. It is not: in a smaller run, members waited for peers during 35% to 50% of a level.
+
+| Option | Result |
+|---|---|
+| A plan charges 5 instead of 2 for a column without blocks, also to its previous holder | 3.84, 2.20, 4.71. No gain, so it was dropped |
+| Guess the remaining levels once members are lost | Not built. The losses would have to enter a decision, which must be equal under every root |
+| Build second copies in the background during churn | Untried. Copying a block costs less than building it |
