@@ -33,19 +33,18 @@ The chain then had 17 requests, and 2 more if the clients' poll of 500 ms ended 
 | Change | Serial requests saved |
 |---|---|
 | The lookup of a request id shares a round trip with the reservation. After a validation of over 1 s, both are repeated | 1 |
-| The job starts while its index entry is stored. The acknowledgment still follows both, and their barrier | 1 |
 | The workers are listed during the submission. A listing that is more recent than the input's view serves its comparison | 1 |
 | A new job probes for its outcome, without the three requests that prove an absence | None by itself, but it would have hidden one of the above |
 | The save checks the record while it stores the manifest | 1 |
 | A waiting status request outlasts a local save by up to 1.5 s | 2 |
 
-Together, in three alternating runs: **2.66 s** (all three), against 4.04 s (4.03 to 4.04) before.
+Together, in three alternating runs, the job takes 2.85 (2.85 to 2.86) seconds, against 4.03 (4.03 to 4.04) before.
 
 One behavior changes: an invalid submission with a request id now stores a reservation first, so it gets 503 instead of 400 while the store rejects writes.
 
 ## What remains
 
-The target is missed. The chain has 13 requests: the reservation, the count, the record, the inventory, the pin, the plan, the manifest, its read, its copy,
+The target is missed. The chain has 14 requests: the reservation, the count, the record, its entry, the inventory, the pin, the plan, the manifest, its read, its copy,
 the save marker, the copies' check, the outcome and the barrier. A job that cites a manifest adds up to five lookups of that.
 
 | Not done | Reason |
@@ -53,8 +52,9 @@ the save marker, the copies' check, the outcome and the barrier. A job that cite
 | Trust a recent marker check | It would assume that the server changes its volume at most once in that time, instead of once in an operation |
 | Put the record and its entry together | A refused request's entry could become the record after a restore |
 | Overlap the copies, the save marker and their check | A restore between them could leave an effective outcome without its bundle |
+| Start the job while its entry is stored | Built, and gave 2.66 s. A job that was refused at once removed its entry during that put, which then failed the submission |
 | Put the inventory and the pin together | After a crash between them, a job whose S3 input has changed would be refused |
-| Copy the manifest and the inventory from memory | The twelfth request, which would give about 2.5 s. The program would have to return its manifest's bytes |
+| Copy the manifest and the inventory from memory | One request. The program would have to return its manifest's bytes |
 
 ## Listings
 

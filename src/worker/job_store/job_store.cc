@@ -197,10 +197,10 @@ bool JobStore::submit_job(const JobRecord& record, const std::function<void()>& 
     if (repeat_submission(record)) return false;
     throw_unavailable("cannot read the record of job_id={}, which the store reports as present", record.id);
   }
+  store_.put_unconfirmed(get_index_key(pool_id_, {.id = record.id, .checksum = checksum}), object);
   record_object_size(key, bytes.size());
   object_relay_.cache_object(append_checksum(key, checksum), Bytes(bytes));
   if (start_job) start_job();
-  store_.put_unconfirmed(get_index_key(pool_id_, {.id = record.id, .checksum = checksum}), object);
   run_concurrently([&] { store_.confirm_puts(); }, [&] { reservation.reset(); });
   return true;
 }

@@ -64,7 +64,7 @@ class JobStore {
 
   // Makes the record and its index entry durable. Returns false if the same request was submitted before. Throws
   // kRefused if record.id belongs to a different request, and kUnavailable if the pool has kMaxUnfinishedJobCount
-  // other unfinished jobs. Neither error creates a job. Calls `start_job` as soon as a new job has its record.
+  // other unfinished jobs. Neither error creates a job. Calls `start_job` as soon as a new job is indexed.
   bool submit_job(const JobRecord& record, const std::function<void()>& start_job = {}, Submission submission = {});
 
   // Takes one round trip, but may miss a record during an outage.
