@@ -179,7 +179,7 @@ HttpResponse accept_submission(ApiContext& context, const HttpRequest& request, 
   record.pool_id = job_store.get_pool_id();
   if (JobStore::Submission submission{}; validate_unless_repeated(context, request, record, memory, submission)) {
     // The job's first use of the workers' listing, in check_peer_views, then needs no round trip.
-    const auto worker_listing = std::async(std::launch::async | std::launch::deferred, [&] {
+    [[maybe_unused]] const auto worker_listing = std::async(std::launch::async | std::launch::deferred, [&] {
       if (!record.listing.empty()) context.services.worker_directory.list_workers({});
     });
     const uint64_t checksum = compute_checksum(encode_job_record(record));
