@@ -13,7 +13,6 @@
 #include "shard/amount_reader.h"
 #include "shard/class_summary.h"
 #include "shard/piece_cache.h"
-#include "step/program_traits.h"
 
 namespace exactsplit {
 namespace {
@@ -138,7 +137,7 @@ CacheKey create_class_key(const JobContext& context, const RowIdentity& identity
 }
 
 bool uses_filtered_rows(const JobContext& context) {
-  return get_program_traits(context.kind).uses_filtered_rows(context.parameters, *context.job);
+  return context.traits.uses_filtered_rows(context.parameters, *context.job);
 }
 
 void record_filtered_rows(const JobContext& context, RowRange shard, const RowClasses& classes) {

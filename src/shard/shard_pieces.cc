@@ -4,11 +4,10 @@
 
 #include "input/dataset.h"
 #include "input/stripe_map.h"
-#include "step/program_traits.h"
 
 namespace exactsplit {
 
-bool is_preparation(const JobContext& context) { return get_program_traits(context.kind).moves_blocks; }
+bool is_preparation(const JobContext& context) { return context.traits.moves_blocks; }
 
 std::string Piece::format_rows(RowRange part) const {
   return part == stripe ? "" : fmt::format("/{}-{}", part.begin - stripe.begin, part.end - stripe.begin);

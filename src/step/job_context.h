@@ -8,6 +8,7 @@
 #include "common/job_priority.h"
 #include "common/mount.h"
 #include "common/task_runner.h"
+#include "step/program_traits.h"
 #include "step/step.h"
 
 namespace exactsplit {
@@ -35,6 +36,7 @@ struct JobContext {
   std::string job_id;
   uint64_t record_checksum = 0;  // Distinguishes jobs with one id, in different stores or before a restore.
   std::string kind;              // Selects the program: "train", "freeze", ...
+  ProgramTraits traits;          // Of `kind`.
   nlohmann::json parameters;     // Arguments that are specific to `kind`.
   Volume output_volume;          // Of an apply job.
   JobPriority priority = JobPriority::kNormal;

@@ -8,7 +8,6 @@
 #include "model/manifest_encoding.h"
 #include "model/reader_rules.h"
 #include "scoring/randomization/confounding.h"
-#include "step/program_traits.h"
 #include "store/content_object.h"
 
 namespace exactsplit {
@@ -30,8 +29,7 @@ FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColu
             [this](const ResultEntries& decision) {
               stratum_counts_ = read_strata_decision(context_.job->settings, decision);
             });
-  if (context_.job->settings.treatment.subject_column && get_program_traits(context_.kind).grows_policy)
-    add_subject_stage();
+  if (context_.job->settings.treatment.subject_column && context_.traits.grows_policy) add_subject_stage();
   add_stage(
       [this] { return create_column_check().create_step(context_, {kValidationProgress, kValidationProgress}); },
       [this](const ResultEntries& decision) { create_column_check().check_decision(decision, kBalanceCheckOption); });
@@ -61,7 +59,7 @@ void FreezeProgram::add_subject_stage() {
 
 ColumnCheck FreezeProgram::create_column_check() const {
   const Settings& settings = context_.job->settings;
-  if (!get_program_traits(context_.kind).grows_policy || !needs_confounding_check(settings)) return {};
+  if (!context_.traits.grows_policy || !needs_confounding_check(settings)) return {};
   ColumnCheck check{.column_names = settings.treatment.check_columns};
   for (const auto& [stratum, counts] : stratum_counts_) check.strata.push_back(stratum);
   return check;
@@ -70,7 +68,7 @@ ColumnCheck FreezeProgram::create_column_check() const {
 // Format 1 tells 4 from 4.0, and so all other spellings.
 void FreezeProgram::check_undeclared_categories() const {
   const Settings& settings = context_.job->settings;
-  if (!get_program_traits(context_.kind).grows_policy || settings.format < 2 ||
+  if (!context_.traits.grows_policy || settings.format < 2 ||
       !reader_rules::kDeclaredTypes.applies_to(context_.dataset->get_reader_version()))
     return;
   const auto check_column = [&](const std::string& name, std::span<const std::string> categories) {
@@ -96,8 +94,7 @@ std::unique_ptr<Step> FreezeProgram::load_cited_manifest() {
 std::unique_ptr<Step> FreezeProgram::create_lookup_step() {
   if (!FrozenColumns::is_worthwhile(context_)) return nullptr;
   frozen_columns_.emplace(context_);
-  return get_program_traits(context_.kind).grows_policy ? frozen_columns_->create_lookup_step(kValidationProgress)
-                                                        : nullptr;
+  return context_.traits.grows_policy ? frozen_columns_->create_lookup_step(kValidationProgress) : nullptr;
 }
 
 std::unique_ptr<Step> FreezeProgram::create_freeze_step(double progress_end) {

@@ -83,6 +83,7 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
   return {.job_id = get_job_id(),
           .record_checksum = record->checksum,
           .kind = record->kind,
+          .traits = get_program_traits(record->kind),
           .parameters = record->parameters,
           .output_volume = record->output_volume,
           .priority = record->priority,

@@ -25,6 +25,7 @@ ProgramDriver& SimulatedCluster::start_job(const nlohmann::json& job_document, c
   JobContext context{
       .job_id = fmt::format("job{}", ++job_count_),
       .kind = kind,
+      .traits = get_program_traits(kind),
       .parameters = parameters,
       .job = job,
       .cluster = {options_.driver.worker_count, options_.driver.thread_count, options_.cache_bytes,
