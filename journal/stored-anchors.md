@@ -25,4 +25,5 @@ The holder has the classes anyway, for counting. Jobs with amounts hash those in
 [The end of a prepared pass](pass-tail.md) has the runs, which include its stealing rules. On 22 machines a search with a new filter sent 76 and 83 MB from each,
 against 212 and 215 at depth 4, and 117 against 400 at depth 6. That is as much as a repeated search sends.
 
-**Left.** The sums themselves still make the pass of a new filter or label 1.15x to 1.3x as long. A feature list that omits an anchor column has other anchors, and fetches them once.
+**Left.** Anchors do not yield to held blocks. With 24 columns for each holder they took 7% of a disk, so one block in 380 stayed unstored at a room of 1.15 copies.
+The documented room now includes them. The sums themselves still make the pass of a new filter or label 1.15x to 1.3x as long. A feature list that omits an anchor column has other anchors, and fetches them once.
