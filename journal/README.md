@@ -169,3 +169,4 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [1,000 workers and 40 billion rows on one machine](one-machine-scale.md)
 - [One machine: a36056b against release 0.2.0 (26346e0)](release-comparison.md)
 - [What the fixes of release 0.5.0 cost](cost-of-release-0.5.0.md)
+- [First and later searches on real machines](many-searches-on-machines.md)
