@@ -50,3 +50,48 @@ are therefore from the run report, and cover whole phases. Finishing times and C
 - A new filter's pass begins with 3 s in which every holder receives 300 MB of anchors, and hardly counts.
 
 So the pass needs less work for each cell, and the other 22 s need other coordination.
+
+## After the first round of tuning (25b4df35)
+
+The changes are in [the pass](prepared-pass.md), [the short steps](short-steps.md), [the pass's tail](pass-tail.md) and [stored anchors](stored-anchors.md).
+These 499 machines were Zen 4, and slower: the median one read 4.1 GB/s (the slowest 1.8), and took 0.44 ns for an increment (the slowest 1.16). **So the limit is 5.3 s**,
+and the two runs do not isolate the changes. Release 0.5.0 did not run here. 0.03% of the blocks found no room.
+
+| Job | Client's seconds | Digest | GB sent by the median member |
+|---|---|---|---|
+| `prepare` | 253 by its report: 241 for the blocks, where the median member needed 62 and the slowest waited 204 for I/O. 8 for second copies | | 0.29 |
+| Default criterion, counting all rows, three times | 49.3 (the first), **37.0, 35.8** | `5b0e67fa` | 0.23 |
+| The same, with a worker killed during the pass | 40.1 | `5b0e67fa` | 0.26 |
+| A new filter | 49.8 | `1be7441a` | 0.22 |
+| The default job from kept histograms | **3.6** | `5b0e67fa` | 0.00005 |
+| Another payoff, whose tree has new nodes | 22.1 | Not compared | 0.14 |
+
+That is 7 times the limit. The run of 37.0 s, from `bench/time_table.py`, in seconds from each step's beginning. Shares end at each step's 90%.
+
+| Phase | Seconds | Half | 90% | Last | Threads: count / merge and score / input wait / peer wait | CPU: worker / its kernel / network and other / host / disk wait / idle |
+|---|---|---|---|---|---|---|
+| Planning | 0.9 | | | | | |
+| Validation | 0.3 | 0.1 | 0.2 | 0.2 | 0% / 1% / 0% / 99% | 2% / 1% / 6% / 5% / 0% / 86% |
+| Confounding | 0.9 | 0.1 | 0.1 | 0.8 | 33% / 23% / 0% / 45% | 9% / 1% / 4% / 5% / 0% / 81% |
+| Sample | 1.4 | 0.4 | 0.7 | 1.3 | 53% / 3% / 6% / 38% | 34% / 5% / 6% / 7% / 0% / 47% |
+| Guess, sum of five steps | 12.3 | 6.1 | 7.9 | 12.1 | 61% / 1% / 8% / 30% | 39% / 3% / 9% / 7% / 0% / 41% |
+| Pass | 18.0 | 15.3 | 16.4 | 17.8 | 89% / 1% / 4% / 6% | 65% / 10% / 7% / 8% / 0% / 9% |
+| Cutoffs, two steps | 1.2 | 0.3 | 0.5 | 1.0 | 16% / 4% / 31% / 50% | 13% / 3% / 7% / 8% / 1% / 69% |
+| Saving, and the client | 2.1 | | | | | |
+
+**Why the last ones were last.**
+
+- *Pass*: slower machines. Four of the last five lost 3 to 14 CPU seconds to their host, against a median of 1.3. Stealing keeps the tail at 1.4 s.
+- *Guess*: its tail is 4.2 s here, 13.8 s in the first job and 12.6 s under the filter. Here the last members were slow machines, mostly other ones in each step. In the first job,
+  one member waited 4 to 6 s for input in two steps. Under the filter, the last members of four steps were thieves, with 3 to 8 thread seconds of stolen tasks against 1 to 2 of their own.
+
+**What stands in the way.**
+
+| Cost | Measurement | Next design |
+|---|---|---|
+| The pass is CPU-bound | 1.8 core-ns a cell, against 0.44 for an increment in the L1 cache. A single worker on such a machine takes 1.34 | Tables that fit the L1 cache. Profile a holder of a wide row group, which no profile has covered |
+| Each of the guess's five steps waits for the slowest of 499 | 6.1 s for the median, and 12 to 24 s in all | Fewer steps, or a second holder for the candidates. No theft without blocks in a step of seconds |
+| `prepare` waits for its slowest disk | 62 s for the median, and 241 in all | Let the others take a slow member's column groups |
+
+**Wrong guess.** On 22 machines the time outside the pass had fallen to 7 to 9 s, from which we estimated 11 s at this size. It is 19 s, because a step's slowest of 499 machines
+is much slower than that of 22. A tail cannot be tuned on one row group.
