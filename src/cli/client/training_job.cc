@@ -36,18 +36,25 @@ StoreEvidence fetch_store_evidence(ClusterClient& client, const Policy& policy, 
   return evidence;
 }
 
-// Returns the statuses of the jobs whose result is `policy`, the newest first. Those of earlier releases may lack an
-// entry in the policy index, and are found among the newest `job_count` jobs.
-std::vector<Json> list_jobs_of_policy(ClusterClient& client, const Policy& policy, int job_count) {
+struct PolicyJobs {
+  std::vector<Json> statuses;   // The newest first.
+  bool has_hidden_job = false;  // One was removed, or the client may not read it.
+};
+
+// Returns the jobs whose result is `policy`. Those of earlier releases may lack an entry in the policy index, and are
+// found among the newest `job_count` jobs.
+PolicyJobs list_jobs_of_policy(ClusterClient& client, const Policy& policy, int job_count) {
   const std::string digest = compute_sha256(encode_policy(policy));
   std::vector<Json> statuses =
       Json::parse(client.send_long_request({.path = "/v1/jobs", .query = {{"limit", std::to_string(job_count)}}}))
           .at("jobs");
+  std::vector<PolicyEntry> entries = fetch_store_evidence(client, policy, digest).entries;
+  std::erase_if(entries, [&](const PolicyEntry& entry) { return entry.digest != digest; });
   if (std::ssize(statuses) == job_count) {
     std::set<std::string> listed_ids;
     for (const Json& status : statuses) listed_ids.insert(status.at("id").get<std::string>());
-    for (const PolicyEntry& entry : fetch_store_evidence(client, policy, digest).entries) {
-      if (entry.digest != digest || entry.job_id.empty() || listed_ids.contains(entry.job_id)) continue;
+    for (const PolicyEntry& entry : entries) {
+      if (entry.job_id.empty() || listed_ids.contains(entry.job_id)) continue;
       try {
         statuses.push_back(client.request_json({.path = get_job_path(entry.job_id)}));
       } catch (const Error& error) {
@@ -59,15 +66,9 @@ std::vector<Json> list_jobs_of_policy(ClusterClient& client, const Policy& polic
   std::erase_if(statuses, [&](const Json& status) { return status.value("result_digest", "") != digest; });
   std::ranges::stable_sort(statuses, std::greater(),
                            [](const Json& status) { return status.at("submission_time_ms").get<int64_t>(); });
-  return statuses;
-}
-
-// Without `has_visible_job`, any job in the index was removed or is hidden.
-bool has_hidden_training_job(ClusterClient& client, const Policy& policy, bool has_visible_job) {
-  const std::string digest = compute_sha256(encode_policy(policy));
-  return std::ranges::any_of(fetch_store_evidence(client, policy, digest).entries, [&](const PolicyEntry& entry) {
-    return entry.digest == digest && (entry.job_id.empty() || !has_visible_job);
-  });
+  const bool has_hidden_job =
+      std::ranges::any_of(entries, [&](const PolicyEntry& entry) { return entry.job_id.empty() || statuses.empty(); });
+  return {std::move(statuses), has_hidden_job};
 }
 
 // `verify` cites an inventory and names its reader version, which few other jobs do. Up to release 0.4.1, nothing else
@@ -131,7 +132,7 @@ void check_policy_against_store(ClusterClient& client, const Policy& policy) {
 }
 
 Json get_job_of_policy(ClusterClient& client, const Policy& policy) {
-  const std::vector<Json> statuses = list_jobs_of_policy(client, policy, kMaxListedJobCount);
+  const std::vector<Json> statuses = list_jobs_of_policy(client, policy, kMaxListedJobCount).statuses;
   if (statuses.empty()) {
     check_policy_against_store(client, policy);
     throw_refused("cannot find a job with policy digest={} in the store; give the --store or --cluster that ran it",
@@ -150,11 +151,11 @@ Json get_job_of_policy(ClusterClient& client, const Policy& policy) {
 }
 
 std::string compare_training_files(ClusterClient& client, const Json& status, const Policy& policy) {
+  const PolicyJobs training_jobs = list_jobs_of_policy(client, policy, kRecentJobCount);
   std::set<std::string> inventory_digests;
-  for (const Json& training_status : list_jobs_of_policy(client, policy, kRecentJobCount))
+  for (const Json& training_status : training_jobs.statuses)
     inventory_digests.insert(fetch_inventory_digest(client, training_status));
-  std::string overlap =
-      has_hidden_training_job(client, policy, !inventory_digests.empty()) ? "hidden_files" : "unknown";
+  std::string overlap = training_jobs.has_hidden_job ? "hidden_files" : "unknown";
   if (inventory_digests.empty()) return overlap;
   const Json inventory = fetch_inventory(client, fetch_inventory_digest(client, status));
   const std::set<Json> files = list_file_identities(inventory, /*is_training_input=*/false);

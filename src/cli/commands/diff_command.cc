@@ -47,17 +47,12 @@ nlohmann::json compare_values(const DiffOptions& options, JobRequest request, co
 }
 
 void require_improvement(const nlohmann::json& result) {
-  if (result.at("training_overlap") == "hidden_files") {
-    throw_refused(
-        "cannot test for an improvement: for the new policy, the rows {}; use the token of its user or an admin, or "
-        "train again",
-        describe_training_overlap("hidden_files"));
-  }
   if (may_have_training_rows(result)) {
-    throw_refused(
-        "cannot test for an improvement: for the new policy, the rows {}; select a holdout with --filter, or pass a "
-        "path that has only new rows",
-        describe_training_overlap(result.at("training_overlap")));
+    const std::string overlap = result.at("training_overlap");
+    throw_refused("cannot test for an improvement: for the new policy, the rows {}; {}",
+                  describe_training_overlap(overlap),
+                  overlap == "hidden_files" ? "use the token of its user or an admin, or train again"
+                                            : "select a holdout with --filter, or pass a path that has only new rows");
   }
   if (result.at("is_improvement") == true) return;
   throw Error(ErrorKind::kMismatch,
