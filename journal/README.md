@@ -27,9 +27,6 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Strata in one pass](strata.md)
 - [Runner-ups and fixed splits](steering.md)
 - [Budgets as a multiple-choice knapsack](budgets.md)
-- [A fingerprint that is finished with each tile](fingerprint.md)
-- [The class layout and the statistic interface](statistic-interface.md)
-- [Amounts, weights and propensities as integer sums](sums.md)
 
 ## Input
 
@@ -57,13 +54,7 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Review of the checks against wrong results](input-review.md)
 - [Synthetic data](synthetic-data.md)
 - [The realistic synthetic model](realistic-model.md)
-- [One viewer for each path](path-viewer.md)
-- [Declared types](declared-types.md)
-- [Reading Delta Lake and Iceberg tables](reading-tables.md)
-- [Resolving an Iceberg snapshot](iceberg-resolver.md)
 - [Pruning by the filter](filter-pruning.md)
-- [Only process isolation bounds the workers that a crashing file ends](reader-isolation.md)
-- [The SDK's credential chain does not replace our provider](aws-credential-chain.md)
 
 ## Memory and caches
 
@@ -108,8 +99,6 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [The recovery bound, and an audit of waits](recovery-bound.md)
 - [Workers of two releases](rolling-upgrade.md)
 - [Checking the promises on real processes](promise-check.md)
-- [Machines that come and go](churn.md)
-- [Checkpoints within a step](tile-checkpoints.md)
 - [Copying `local://` files between workers](replication.md)
 - [A digest for a `local://` file with one holder](restored-local-files.md)
 - [What replicas cost a job without faults](replica-cost.md)
@@ -123,8 +112,6 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [Plans need no durability barrier](plan-durability.md)
 - [Checks of a policy against the store](stored-policies.md)
 - [Bundle format](bundle-format.md)
-- [Round trips of a small job, and listings of a large store](store-round-trips.md)
-- [The status of a running job during a store outage](status-in-outage.md)
 
 ## Analysis and deployment
 
@@ -147,8 +134,6 @@ describe the code at their time. [bugs/](bugs/) has one entry for each bug, name
 - [The HTTP server](http-server.md)
 - [The trace](trace.md)
 - [Process start](process-start.md)
-- [Checks that ignore names](name-blind-checks.md)
-- [The exported SQL owns its scan](sql-scan.md)
 
 ## Access
 
