@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 
 import pandas as pd
 
-from .commands import Commands
+from .administration import AdministrationCommands
 from .credentials import load_credentials
 from .errors import ExactsplitError, RefusedError, UnavailableError
 from .jobs import URI_PATTERN, JobArgument, PathArgument, load_job
@@ -39,7 +39,7 @@ POSITION_KEYS = ["step_index", "finished_tile_count", "fraction", "activity_coun
 Result = TypeVar("Result")
 
 
-class Client(Commands):
+class Client(AdministrationCommands):
     """A client of one cluster that switches to another worker when one fails or pauses. Not thread-safe.
 
     `cluster` is "HOST:PORT[,...]" or a list of addresses. `credentials` defaults to that of the command line.
@@ -212,6 +212,10 @@ class Client(Commands):
         for key in "queue_position", "seconds_left":
             table[key] = [status.get("progress", {}).get(key, 0) for status in statuses]
         return table
+
+    def list_workers(self) -> pd.DataFrame:
+        """Returns one row for each live worker, as in `cluster status --json`."""
+        return pd.DataFrame(self._transport.request_json("/v1/workers")["workers"])
 
     def discover_workers(self) -> list[str]:
         """Returns the addresses of the live workers, and keeps them as alternatives for later requests."""

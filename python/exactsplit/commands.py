@@ -101,7 +101,7 @@ class Commands:
 
         `output` is a new or empty directory that all workers share, or an s3:// prefix.
         """
-        key_options = [f"--key={key}" for key in ([keys] if isinstance(keys, str) else keys)]
+        key_options = format_repeated_option("--key", keys)
         with _create_argument_file(policy) as path:
             arguments = ["apply", path, "--json", f"--output={os.fspath(output)}", *key_options]
             return dict(json.loads(self._run_command(arguments, data, options)))
@@ -129,6 +129,19 @@ class Commands:
         with _create_argument_file(bundle) as path:
             self._run_command(["verify", path], data, options)
 
+    def write_result(
+        self,
+        job_id: str,
+        output: PathArgument,
+        *,
+        report: PathArgument | None = None,
+        trace: PathArgument | None = None,
+    ) -> None:
+        """Waits for a job of any kind, and writes its result, and optionally its run report and its trace."""
+        paths = {"--output": output, "--report": report, "--trace": trace}
+        arguments = [f"{name}={os.fspath(path)}" for name, path in paths.items() if path is not None]
+        self._run_command(["result", *arguments], options=["--", job_id])
+
     def _run_command(self, arguments: Sequence[str], data: InputArgument = None, options: Sequence[str] = ()) -> str:
         arguments = [*arguments, *self._cluster_options, *_format_input_options(data, options), *options]
         return run_program(self._program, arguments).stdout.decode()
@@ -144,6 +157,11 @@ class Commands:
 def create_temporary_directory() -> Iterator[Path]:
     with tempfile.TemporaryDirectory(prefix="exactsplit-") as directory:
         yield Path(directory)
+
+
+def format_repeated_option(name: str, values: PathArgument | Sequence[PathArgument]) -> list[str]:
+    """A single text or path is one value."""
+    return [f"{name}={value}" for value in ([values] if isinstance(values, str | os.PathLike) else values)]
 
 
 @contextmanager
