@@ -85,14 +85,14 @@ def test_created_token_runs_job_until_it_is_revoked(deployment, worker, client, 
     assert round((second_token["expiry_time_ms"] - first_token["expiry_time_ms"]) / 3_600_000) == 22
     user = Client(worker.address, credentials=paths[0])
     assert user.get_status(user.run_job(job).job_id).submitter == "alice"
-    with pytest.raises(RefusedError, match="analyst"):
+    with pytest.raises(RefusedError, match="role of the token of alice"):
         user.collect_garbage("30d")
 
     with pytest.raises(RefusedError, match="--id"):
         client.revoke_tokens("alice", token_id="")
     assert client.revoke_tokens("alice", token_id=first_token["id"])["id"].tolist() == [first_token["id"]]
     states = client.list_tokens().set_index("id")["state"].to_dict()
-    assert states == {first_token["id"]: "revoked", second_token["id"]: "active"}
+    assert states == {first_token["id"]: "revoked", second_token["id"]: "valid"}
     client.revoke_tokens("alice")
     assert set(client.list_tokens()["state"]) == {"revoked"}
     assert client.read_audit_log() == client.read_audit_log(since=3600) == read_audit_log(deployment, worker)
