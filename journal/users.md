@@ -46,7 +46,8 @@ The token had been used in the last 5 s. Otherwise its request first waits for a
 
 ## Left open
 
-- A relative path with `..` is denied, even if it stays within the prefixes.
+- A path is denied if a `..` leaves a directory outside the prefixes, because its outcome would show whether that exists. Normalizing paths
+  in the client would instead change the paths that earlier inventories name.
 - The output is checked by its path before each write, not through a descriptor. A user who can create links there can race that.
 - A job that routes rows through a policy reads that policy's manifest to recognize respelled intervals, whoever owns it. It needs the
   exact bytes of a computed policy, and shows only in a refusal.

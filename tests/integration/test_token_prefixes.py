@@ -65,13 +65,23 @@ def assert_denied(user, path, **members):
     return response.document["error"].replace(f'"{path}"', "", 1)
 
 
-@pytest.mark.parametrize("name", ["team/data", "team/./data//", "team/d*/*.parquet", "team/data/hidden_name.parquet"])
+@pytest.mark.parametrize(
+    "name", ["team/data", "team/./data//", "team/d*/*.parquet", "team/data/hidden_name.parquet", "team/data/../data"]
+)
 def test_reads_paths_and_patterns_within_prefix(user, worker, root, name):
     assert user.run_job(create_path_job(f"{root}/{name}")) == worker.run_job(create_path_job(root / "team/data"))
 
 
+def test_job_file_within_prefix_names_sibling_directory(user, worker, root):
+    (root / "team/jobs").mkdir()
+    (root / "team/jobs/job.json").write_text(json.dumps(create_path_job("../data")))
+    policy = user.run_command("run", root / "team/jobs/job.json").stdout
+    assert policy.encode() == worker.run_job(create_path_job(root / "team/data"))
+
+
 def test_denies_paths_outside_prefixes_whether_or_not_they_exist(user, root):
-    names = ["secret", "absent", "team2", "team*", "*/data", "team/../secret", "team/../team/data", "team/*/../.."]
+    names = ["secret", "absent", "team2", "team*", "*/data", "team/../secret", "team/*/../.."]
+    names += ["secret/../team/data", "absent/../team/data", "team/../secret/../team/data"]
     uris = ["local://secret", "local://team/../secret", "local://team*", "synthetic://loans?rows=9&features=1"]
     uris += [f"s3://{BUCKET}/{key}" for key in ("", "team2", "team*", "team/../secret", "/team")]
     assert len({assert_denied(user, path) for path in [f"{root}/{name}" for name in names] + uris}) == 1

@@ -53,6 +53,19 @@ std::string resolve_links(fs::path path) {
   return "";
 }
 
+// Returns `uri`, and for an absolute path also its part before each ".." component. Whether such a path exists depends
+// on those directories, so they must be within the prefixes too.
+std::vector<std::string> list_traversed_paths(std::string_view uri) {
+  std::vector<std::string> paths{std::string(uri)};
+  if (!uri.starts_with('/')) return paths;
+  fs::path partial_path;
+  for (const fs::path& component : fs::path(uri)) {
+    if (component == "..") paths.push_back(partial_path);
+    partial_path /= component;
+  }
+  return paths;
+}
+
 bool is_on_file_system(std::string_view uri) { return uri.starts_with('/') || is_local_uri(uri); }
 
 }  // namespace
@@ -72,17 +85,24 @@ std::string normalize_prefix(std::string_view prefix) {
 }
 
 bool is_within_prefixes(std::string_view uri, std::span<const std::string> prefixes) {
-  const std::optional<std::string> normal_form = find_normal_form(uri);
-  return normal_form &&
-         std::ranges::any_of(prefixes, [&](const std::string& prefix) { return normal_form->starts_with(prefix); });
+  return uri.find('\0') == std::string_view::npos &&
+         std::ranges::all_of(list_traversed_paths(uri), [&](const std::string& path) {
+           const auto normal_form =
+               find_normal_form(path.starts_with('/') ? fs::path(path).lexically_normal().string() : path);
+           return normal_form && std::ranges::any_of(prefixes, [&](const std::string& prefix) {
+                    return normal_form->starts_with(prefix);
+                  });
+         });
 }
 
 void throw_outside_prefixes(std::string_view uri, std::string_view direction, std::span<const std::string> prefixes) {
-  throw Error(ErrorKind::kRefused,
-              fmt::format("cannot use {}: it has \"..\", or it or the target of a link in it is outside the token's {} "
-                          "prefixes {}",
-                          quote_text(uri), direction, prefixes),
-              ErrorCause::kForbidden);
+  throw Error(
+      ErrorKind::kRefused,
+      fmt::format(
+          "cannot use {}: it, the target of a link in it, or a directory before \"..\" is outside the token's {} "
+          "prefixes {}",
+          quote_text(uri), direction, prefixes),
+      ErrorCause::kForbidden);
 }
 
 std::string get_descriptor_path(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
@@ -117,8 +137,10 @@ void PathScope::check_opened_input(const std::string& uri, int descriptor) const
 bool PathScope::contains_uri(const std::string& uri, std::span<const std::string> prefixes) const {
   if (!is_on_file_system(uri) || (is_local_uri(uri) && data_directory_.empty()))
     return is_within_prefixes(uri, prefixes);
-  return find_normal_form(uri) &&
-         contains_location(resolve_links(fs::absolute(resolve_file_path(uri, data_directory_))), prefixes);
+  if (uri.find('\0') != std::string::npos || (is_local_uri(uri) && !find_normal_form(uri))) return false;
+  return std::ranges::all_of(list_traversed_paths(uri), [&](const std::string& path) {
+    return contains_location(resolve_links(fs::absolute(resolve_file_path(path, data_directory_))), prefixes);
+  });
 }
 
 bool PathScope::contains_location(const std::string& location, std::span<const std::string> prefixes) const {

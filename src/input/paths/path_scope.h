@@ -15,8 +15,9 @@ namespace exactsplit {
 // of the forms above, a wildcard or a ".." component.
 std::string normalize_prefix(std::string_view prefix);
 
-// Returns whether `uri`, which may be a pattern or a prefix, is at or below one of `prefixes`. It is not if it has a
-// ".." component. Performs no I/O, so it follows no link.
+// Returns whether `uri`, which may be a pattern or a prefix, is at or below one of `prefixes`. Only an absolute
+// path may have ".." components, and then the directory before each must be there too. Performs no I/O, so it follows
+// no link.
 bool is_within_prefixes(std::string_view uri, std::span<const std::string> prefixes);
 
 // Checks files by their locations: a file is inside if, with all links followed, it is below a prefix. All checks throw

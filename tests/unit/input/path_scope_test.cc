@@ -25,10 +25,12 @@ TEST(PathScopeTest, NormalizesPrefixesAndRefusesOthers) {
 
 TEST(PathScopeTest, MatchesWholeComponentsOfOneScheme) {
   const std::vector<std::string> prefixes{"/data/a/", "local://b/", "s3://bucket/c/"};
-  for (const char* uri : {"/data/a", "/data//a/**/*.csv", "local:///b/x", "s3://bucket/c", "s3://bucket/c/x"})
+  for (const char* uri : {"/data/a", "/data//a/**/*.csv", "local:///b/x", "s3://bucket/c", "s3://bucket/c/x",
+                          "/data/a/../a", "/data/a/b/c/../../d"})
     EXPECT_TRUE(is_within_prefixes(uri, prefixes)) << uri;
-  for (const char* uri : {"/data", "/data/ab", "/data/a*", "/data/a/../a", "data/a", "/b", "local://data/a",
-                          "s3://bucket/cd", "s3://bucket/./c", "s3://bucket/c/..", "synthetic://loans"})
+  for (const char* uri :
+       {"/data", "/data/ab", "/data/a*", "/data/a/..", "/data/b/../a", "/data/a/../b/../a", "local://b/x/..", "data/a",
+        "/b", "local://data/a", "s3://bucket/cd", "s3://bucket/./c", "s3://bucket/c/..", "synthetic://loans"})
     EXPECT_FALSE(is_within_prefixes(uri, prefixes)) << uri;
 }
 
@@ -55,6 +57,17 @@ TEST_F(ScopedFileTest, DeniesChainedBrokenAndCyclicLinks) {
     EXPECT_THAT([&] { check_input_scope(inside_ / name, storage_); }, throws_error(ErrorKind::kRefused, "prefixes"));
   }
   EXPECT_NO_THROW(check_input_scope(inside_ / "parent/inside/absent", storage_));
+}
+
+TEST_F(ScopedFileTest, AllowsParentComponentOnlyAfterDirectoryWithinPrefix) {
+  fs::create_directory(inside_ / "child");
+  fs::create_directory(directory_.get_path() / "outside");
+  fs::create_symlink("../outside", inside_ / "link");
+  EXPECT_EQ(read_file(InputPath(inside_ / "child/../file", storage_).get_path()), "inside");
+  EXPECT_NO_THROW(check_input_scope(inside_ / "child/../file", storage_));
+  for (const char* name : {"child/../../file", "link/../file", "link/../inside/file", "../outside/../inside/file"})
+    EXPECT_THAT([&] { check_input_scope(inside_ / name, storage_); }, throws_error(ErrorKind::kRefused, "prefixes"))
+        << name;
 }
 
 TEST_F(ScopedFileTest, ReadsCheckedFileAfterLinkIsReplaced) {
