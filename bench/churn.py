@@ -176,7 +176,7 @@ def read_result(cluster: ChurnCluster, run: Run) -> None:
     run.row_count = json.loads(policy)["row_count"]
     run.leaf_count = sum(node["split"] is None for node in json.loads(policy)["nodes"])
     run.pass_seconds = sum(phase["seconds"] for phase in report["phases"] if phase["name"] == "level 0")
-    run.plan_sizes = [plan["worker_count"] for plan in report["plans"]]
+    run.plan_sizes = [plan["worker_count"] for plan in report["plans"] if plan["worker_count"] > 0]
     run.epoch_count = report["epochs"]
 
 

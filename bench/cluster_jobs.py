@@ -85,10 +85,9 @@ def format_report(report: dict[str, Any]) -> str:
         ]
         if times:
             lines.append(f"{phase['name']} {phase['seconds']:.2f} s, mean/max: {', '.join(times)}")
-    lines += [
-        "epoch {epoch} at {begin_seconds:.1f} s in {phase}: {worker_count} workers, {reason:.80}".format(**plan)
-        for plan in report["plans"]
-    ]
+    for plan in report["plans"]:
+        start = "" if plan["phase"] is None else " at {begin_seconds:.1f} s in {phase}".format(**plan)
+        lines.append(f"epoch {plan['epoch']}{start}: {plan['worker_count']} workers, {plan['reason']:.80}")
     # `workers` is empty unless the root has saved the outcome.
     keys = [key for worker in report["workers"][:1] for key, value in worker.items() if isinstance(value, int | float)]
     columns = {key: [worker[key] for worker in report["workers"]] for key in keys}

@@ -17,10 +17,9 @@ no part in that round, so its history was always lost. The first guess, that the
 worker, a twelfth of the failure timeout, and then left without a handover. New workers are now optional only if a member remains. The test
 also pauses the successor for 0.7 s.
 
-**Open.** The history is lost if every worker that knows it ends before a handover. An independent tester of faults saw that after two SIGTERMs.
+**A third cause.** The history is lost if every worker that knows it ends before a handover. An independent tester of faults saw that after two SIGTERMs.
 It repeated in 5 of 48 runs: in the one examined, the successor exited before the announcement reached it. A kill of a job's only member
 always shows it (`test_report_keeps_plans_when_no_member_survives`). The result is not affected.
 
-Reading the stored plans was considered, and not built. They have neither a start time nor a phase, so the report would still lack the phases.
-And `adopt_earlier_history` keeps the history that begins first, so such a partial one would displace the complete one of a surviving member.
-A fix needs the history itself in the store, which adds puts to jobs without faults.
+The saver now reads the plans that its history lacks from the store. Doing that only at the save keeps a partial history from displacing the complete one
+of a surviving member. Stored plans have neither a start time nor a phase. Storing those too would add puts to jobs without faults.

@@ -67,7 +67,6 @@ def test_report_keeps_plans_of_member_that_only_announces_the_next_plan(
         assert [plan["epoch"] for plan in report["plans"]] == list(range(1, report["epochs"] + 1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier epochs are only in the members' memory")
 def test_report_keeps_plans_when_no_member_survives(tmp_path, near_tie_case, file_faults):
     with Deployment(tmp_path) as deployment, file_faults.enable_fault("blocked_read", "*.parquet"):
         old_worker = deployment.start_worker(launcher=file_faults.launcher)
@@ -75,4 +74,8 @@ def test_report_keeps_plans_when_no_member_survives(tmp_path, near_tie_case, fil
         old_worker.process.kill()
         new_worker = deployment.start_worker()
         assert new_worker.wait_for_result(job_path).decode() == near_tie_case.policy
-        assert new_worker.request_document(job_path + "/report")["plans"][0]["epoch"] == 1
+        report = new_worker.request_document(job_path + "/report")
+        assert [plan["epoch"] for plan in report["plans"]] == list(range(1, report["epochs"] + 1))
+        first_plan, *_, last_plan = report["plans"]
+        assert (first_plan["worker_count"], first_plan["begin_seconds"], first_plan["phase"]) == (1, None, None)
+        assert last_plan["begin_seconds"] > 0

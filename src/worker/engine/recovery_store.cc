@@ -65,6 +65,10 @@ PlanPointer RecoveryStore::load_latest_plan() const {
   return nullptr;
 }
 
+PlanPointer RecoveryStore::load_plan(uint64_t epoch) const {
+  return read_plan(append_number(prefix_ + "plans/", epoch));
+}
+
 PlanPointer RecoveryStore::store_plan(const PlanPointer& plan, bool needs_barrier) const {
   const auto put_object = needs_barrier ? &Store::put_if_absent : &Store::put_without_barrier;
   // If a skipped plan has the epoch's key, all proposers continue with the same next key.

@@ -4,7 +4,23 @@
 #include <ctime>
 #include <fstream>
 
+#include "common/io_task_runner.h"
+
 namespace exactsplit {
+namespace {
+
+// Each epoch sends the history to its members, so it must not grow without limit.
+constexpr size_t kMaxPlanCount = 200;
+
+nlohmann::json describe_plan(const Plan& plan, nlohmann::json begin_seconds, nlohmann::json phase) {
+  return {{"epoch", plan.get_epoch()},
+          {"begin_seconds", std::move(begin_seconds)},
+          {"phase", std::move(phase)},
+          {"worker_count", plan.get_content().is_suspended() ? 0 : plan.get_member_count()},
+          {"reason", plan.get_content().reason()}};
+}
+
+}  // namespace
 
 void RunReport::begin_phase(const std::string& name, double elapsed_seconds) {
   if (name != get_phase()) phases_.push_back({name, get_seconds() - elapsed_seconds});
@@ -13,14 +29,25 @@ void RunReport::begin_phase(const std::string& name, double elapsed_seconds) {
 void RunReport::record_plan(const PlanPointer& plan) {
   plan_ = plan;
   if (has_plan() && plans_.back().at("epoch") >= plan->get_epoch()) return;
-  // Each epoch sends the history to its members, so it must not grow without limit.
-  constexpr size_t kMaxPlanCount = 200;
   if (plans_.size() == kMaxPlanCount) plans_.erase(kMaxPlanCount / 2);
-  plans_.push_back({{"epoch", plan->get_epoch()},
-                    {"begin_seconds", get_seconds()},
-                    {"phase", get_phase()},
-                    {"worker_count", plan->get_member_count()},
-                    {"reason", plan->get_content().reason()}});
+  plans_.push_back(describe_plan(*plan, get_seconds(), get_phase()));
+}
+
+void RunReport::add_missing_plans(const std::function<PlanPointer(uint64_t)>& load_plan) {
+  std::map<uint64_t, nlohmann::json> known_plans;
+  for (const nlohmann::json& plan : plans_) known_plans[plan.at("epoch")] = plan;
+  std::vector<nlohmann::json> plans(std::min<uint64_t>(get_epoch(), kMaxPlanCount));
+  if (known_plans.size() >= plans.size()) return;
+  IoTaskRunner().run_parallel(plans.size(), [&](size_t index) {
+    const uint64_t epoch = index + 1 + (index < kMaxPlanCount / 2 ? 0 : get_epoch() - plans.size());
+    if (const auto known_plan = known_plans.find(epoch); known_plan != known_plans.end()) {
+      plans[index] = known_plan->second;
+    } else if (const PlanPointer plan = load_plan(epoch)) {
+      plans[index] = describe_plan(*plan, nullptr, nullptr);
+    }
+  });
+  std::erase(plans, nullptr);
+  plans_ = std::move(plans);
 }
 
 void RunReport::record_statistics(const wire::StepSummary& summary,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -28,6 +29,10 @@ class RunReport {
   // A member that joins later takes the phases and plans from one that has been in an earlier epoch.
   [[nodiscard]] Bytes encode_history() const;
   void adopt_earlier_history(ByteView bytes);
+
+  // Adds the plans whose members have all ended without passing on their history, without times and phases.
+  // `load_plan` is called concurrently with their epochs, and may return null.
+  void add_missing_plans(const std::function<PlanPointer(uint64_t)>& load_plan);
 
   // Returns the document that docs/architecture.md describes. `total_seconds` is the time since submission.
   [[nodiscard]] nlohmann::json build_document(double total_seconds) const;
