@@ -6,10 +6,10 @@
 
 **Fix.** Both are now copied too. A source with invalid rows or too many strata is not used, so refusals still come from the files.
 
-**Test.** `test_changed_shard_reads_no_column_of_its_unchanged_files`.
+**Test.** `test_changed_shard_reads_only_checked_columns_of_its_unchanged_files`.
 
-**Open.** A column in `treatment.check_columns` is cached as one histogram for a shard, from which no file can be subtracted. It is still read again, which
-that test shows as an expected failure. Three fixes were rejected by reasoning, and none was built:
+**Limit.** A column in `treatment.check_columns` is cached as one histogram for a shard, from which no file can be subtracted. It is still read again.
+Three fixes were rejected by reasoning, and none was built:
 
 | Cached instead | Why not |
 |---|---|

@@ -42,5 +42,5 @@ as in the control, and 0.1 s. Test: `test_stalled_s3_inventory_does_not_delay_lo
 One local file and one S3 object can thus be inspected together at 64 MiB. With 8 concurrent requests of each kind, the peak was 51 to 53 MiB in three runs,
 and 50 and 53 MiB before. By the source, an inventory of healthy S3 objects, and a job on the same objects, still wait for the timeouts of stalled ones.
 
-**Open.** An independent tester found that four S3 and four local inventories of bzip2 files at once peak at 66 to 77 MiB of 64, in 8 of 9 runs
-(`mixed_inventories_exceed_memory_limit`). They took 89 to 106 MiB before these fixes. The cause was not found, and the case is too irregular for a strict expected failure.
+**bzip2.** An independent tester found that four S3 and four local inventories of bzip2 files at once peak at 66 to 77 MiB of 64, in 8 of 9 runs
+(`mixed_inventories_exceed_memory_limit`). They took 89 to 106 MiB before these fixes. That [no longer reproduces](bzip2-inventory-memory.md).

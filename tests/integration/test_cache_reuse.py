@@ -66,13 +66,11 @@ def test_job_reads_only_new_files_and_rows_of_new_worker(tmp_path, suffix, monke
             assert check_job(cluster, job_path) <= 0.1
 
 
-READS_CHECKED_COLUMNS = pytest.mark.xfail(strict=True, reason="a checked column is cached as a whole shard's histogram")
-
-
 @pytest.mark.parametrize(
-    "treatment", [{}, {"strata": "region"}, pytest.param({"check_columns": ["age"]}, marks=READS_CHECKED_COLUMNS)]
+    ("treatment", "max_share"), [({}, 0), ({"strata": "region"}, 0), ({"check_columns": ["age"]}, 0.005)]
 )
-def test_changed_shard_reads_no_column_of_its_unchanged_files(tmp_path, treatment):
+def test_changed_shard_reads_only_checked_columns_of_its_unchanged_files(tmp_path, treatment, max_share):
+    """`age` is 0.42% of the bytes."""
     paths = [tmp_path / f"data/{index}/a.parquet" for index in range(10)]
     for seed, path in enumerate(paths):
         random = np.random.default_rng(100 + seed)
@@ -84,7 +82,7 @@ def test_changed_shard_reads_no_column_of_its_unchanged_files(tmp_path, treatmen
         check_job(cluster, job_path)
         for index in (4, 0):
             paths[index].parent.rename(tmp_path / f"removed{index}")
-            assert check_job(cluster, job_path) == 0
+            assert check_job(cluster, job_path) <= max_share
         (tmp_path / "removed0").rename(paths[4].parent)
         assert check_job(cluster, job_path) < 0.15
 

@@ -263,15 +263,18 @@ def test_default_credentials_without_history_start_a_store_in_empty_directory_un
     run_command(*arguments, "--store", tmp_path / "mount", env=environment, exit_code=2 if is_copy else 0)
 
 
-@pytest.mark.xfail(strict=True, reason="without a history, default credentials cannot be told from a copy")
-def test_default_credentials_of_release_0_2_0_start_a_store_in_empty_directory(job_path, tmp_path):
+def test_default_credentials_of_release_0_2_0_start_a_store_in_empty_directory_after_one_command(job_path, tmp_path):
+    """They equal credentials that were copied to a machine where that directory is an empty mount point."""
     home = tmp_path / "exactsplit_home"
     environment = os.environ | {"EXACTSPLIT_HOME": str(home)}
     environment.pop("EXACTSPLIT_CREDENTIALS", None)
     run_command("cluster", "credentials", "--store", tmp_path / "old_store", env=environment)
     shutil.rmtree(home / "credentials.stores")
     (tmp_path / "store").mkdir()
-    run_command("run", job_path, "--threads", 1, "--store", tmp_path / "store", env=environment)
+    arguments = ["run", job_path, "--threads", 1, "--store", tmp_path / "store"]
+    assert "cluster credentials --store" in run_command(*arguments, env=environment, exit_code=2).stderr
+    run_command("cluster", "credentials", "--store", tmp_path / "store", env=environment)
+    run_command(*arguments, env=environment)
 
 
 def test_first_use_of_empty_directory_is_one_command(job_path, tmp_path):

@@ -206,6 +206,31 @@ def test_client_of_copied_store_ignores_workers_of_original(deployment, tmp_path
         assert client.wait() == 3
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a copied lease equals one of the store's workers")
+def test_client_of_copied_store_submits_nothing_to_workers_of_original(deployment):
+    original_worker = deployment.start_worker()
+    original_store, deployment.store = deployment.store, deployment.directory / "copy"
+    shutil.copytree(original_store, deployment.store, ignore=shutil.ignore_patterns("leases", ".*"))
+    worker = deployment.start_worker()
+    client = exactsplit.Client(worker.address, credentials=deployment.credentials_path, timeout=2)
+    job = deployment.generate_job()
+
+    def discover_copied_lease():
+        shutil.copytree(
+            original_store / "leases",
+            deployment.store / "leases",
+            ignore=shutil.ignore_patterns(".*"),
+            dirs_exist_ok=True,
+        )
+        return original_worker.address in client.discover_workers()
+
+    wait_until(discover_copied_lease)
+    worker.process.kill()
+    worker.process.wait()
+    with pytest.raises(exactsplit.UnavailableError):
+        client.submit_job(job, worker_count=1)
+
+
 def test_worker_serves_again_after_store_outage(deployment):
     worker = deployment.start_worker()
     submission = {"job": deployment.generate_job(), "request_id": "retried"}

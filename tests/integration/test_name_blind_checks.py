@@ -279,6 +279,14 @@ def test_refuses_ramp_up_along_text_with_gaps_under_any_name(evaluate_rows, temp
     assert 'depends on column "antrag"' in evaluate_rows(rows, exit_code=2)
 
 
+@pytest.mark.parametrize(("increment", "suffixes"), [(997, "J"), (1, "ABCDEFGHJKLMNPQRSTUVWXYZ")])
+def test_refuses_ramp_up_along_number_with_wide_gaps_or_many_suffixes(evaluate_rows, increment, suffixes):
+    letters = np.random.default_rng(1).choice(list(suffixes), ROW_COUNT)
+    column = {"antrag": [f"{100_001 + increment * index} {letter}" for index, letter in enumerate(letters)]}
+    assert 'depends on column "antrag"' in evaluate_rows(create_ramp_up().assign(**column), exit_code=2)
+    evaluate_rows(create_rows(uplift=0.2).assign(**column))
+
+
 UNLISTED_PLACEHOLDER_CASES = pytest.mark.parametrize(
     ("date_format", "placeholder"),
     [

@@ -1,5 +1,6 @@
 """S3 objects that change, have unusual keys, or are described incompletely."""
 
+import bz2
 import gzip
 import json
 import re
@@ -353,6 +354,26 @@ def test_concurrent_csv_inventories_stay_within_smallest_memory_limit(proxy, dep
     with deployment.start_checked_worker(64) as worker, ThreadPoolExecutor(request_count) as executor:
         documents = executor.map(lambda job: worker.request_document("/v1/inventories", {"job": job}), jobs)
         assert [document["row_count"] for document in documents] == [200_000] * request_count
+
+
+def test_concurrent_bzip2_inventories_of_objects_and_files_stay_within_smallest_memory_limit(
+    proxy, deployment, tmp_path
+):
+    random = np.random.default_rng(0)
+    row_count = 80_000  # Compressed, they exceed one request of 4 MiB.
+    content = bz2.compress(b"x,y\n" + b"".join(random.bytes(60).hex().encode() + b",1\n" for _ in range(row_count)))
+    paths = []
+    for index in range(4):
+        proxy.put_object(f"table/{index}.csv.bz2", content)
+        (tmp_path / f"{index}.csv.bz2").write_bytes(content)
+        paths += [f"s3://{BUCKET}/table/{index}.csv.bz2", f"{tmp_path}/{index}.csv.bz2"]
+    jobs = [replace_input(JOB, paths=[path]) for path in paths]
+    with (
+        deployment.start_checked_worker(64, "--disk-limit", "200MiB") as worker,
+        ThreadPoolExecutor(len(jobs)) as executor,
+    ):
+        documents = executor.map(lambda job: worker.request_document("/v1/inventories", {"job": job}), jobs)
+        assert [document["row_count"] for document in documents] == [row_count] * len(jobs)
 
 
 def test_stalled_s3_inventory_does_not_delay_local_inventory(proxy, deployment, tmp_path):
