@@ -8,7 +8,6 @@ import os
 import re
 import secrets
 import time
-import warnings
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
@@ -17,7 +16,7 @@ import pandas as pd
 
 from .administration import AdministrationCommands
 from .credentials import load_credentials
-from .errors import ExactsplitError, RefusedError, UnavailableError
+from .errors import ExactsplitError, RefusedError, UnavailableError, warn_caller
 from .jobs import URI_PATTERN, JobArgument, PathArgument, load_job
 from .outputs import LOCAL_SCHEME, PinnedInput, list_input_paths
 from .program import find_program, run_program
@@ -231,14 +230,13 @@ class Client(AdministrationCommands):
         if priority != "normal":  # Workers up to release 0.5.0 refuse the key.
             body["priority"] = priority
         if (live_count := len(self.discover_workers())) < worker_count:
-            warnings.warn(f"worker_count={worker_count} exceeds the cluster's {live_count} live workers", stacklevel=3)
+            warn_caller(f"worker_count={worker_count} exceeds the cluster's {live_count} live workers")
         status = self._transport.request_json("/v1/jobs" + self._submit_listing(document, request_id), body | members)
         self._transport.confirm_job(status["id"])
         if request_id and status.get("is_repeated"):
-            warnings.warn(
+            warn_caller(
                 f"request_id={request_id!r} was submitted before, so this returns the earlier job {status['id']} and "
-                "its outcome; to read the input again, use a new request_id",
-                stacklevel=3,
+                "its outcome; to read the input again, use a new request_id"
             )
         self._job_file_paths[status["id"]] = list_input_paths({}, job)
         return str(status["id"])
@@ -262,7 +260,7 @@ class Client(AdministrationCommands):
         except RefusedError as error:
             if self._program is not None:
                 raise
-            warnings.warn(f"a worker lists input.paths instead of this machine: {error}", stacklevel=4)
+            warn_caller(f"a worker lists input.paths instead of this machine: {error}")
             return ""
         try:
             output = run_program(program, ["listing", "/dev/stdin"], json.dumps(document).encode()).stdout
@@ -327,7 +325,7 @@ class Client(AdministrationCommands):
 
 def _convert_prepared_inputs(response: dict[str, Any]) -> pd.DataFrame:
     for address in response["unreachable_workers"]:
-        warnings.warn(f"worker {address} does not answer, so its blocks are omitted", stacklevel=3)
+        warn_caller(f"worker {address} does not answer, so its blocks are omitted")
     return pd.DataFrame(response["inputs"], columns=PREPARED_INPUT_KEYS)
 
 

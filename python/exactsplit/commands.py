@@ -50,7 +50,8 @@ class Commands:
 
     def list_manifests(self) -> list[str]:
         """Returns the stored digests."""
-        return self._run_command(["manifest", "list"]).split()
+        manifests = json.loads(self._run_command(["manifest", "list", "--json"]))["manifests"]
+        return [manifest["digest"] for manifest in manifests]
 
     def export_manifest(self, digest: str) -> dict[str, Any]:
         return dict(json.loads(self._run_command(["manifest", "export", digest])))

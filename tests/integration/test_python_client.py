@@ -35,8 +35,9 @@ def test_client_returns_bytes_of_command_line_and_repeats_request_id(cluster, jo
 
 
 def test_client_warns_if_cluster_has_fewer_workers_than_requested(cluster, job_path):
-    with pytest.warns(UserWarning, match="worker_count=9 exceeds the cluster's 5 live workers"):
+    with pytest.warns(UserWarning, match="worker_count=9 exceeds the cluster's 5 live workers") as caught_warnings:
         assert Client(cluster.addresses).run_job(job_path, worker_count=9).report["worker_count"] == 5
+    assert {warning.filename for warning in caught_warnings} == {__file__}
 
 
 def test_tables_agree_with_rows():

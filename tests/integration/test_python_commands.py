@@ -67,6 +67,7 @@ def test_drafted_job_freezes_and_its_manifest_imports(cluster, client, holdout_p
     (tmp_path / "job.json").write_text(json.dumps(job))
     assert digest == read_line("manifest", "freeze", tmp_path / "job.json", *cluster.arguments)
     assert digest in client.list_manifests()
+    assert {len(listed_digest) for listed_digest in client.list_manifests()} == {len(digest)}
     assert client.import_manifest(client.export_manifest(digest)) == digest
 
 
