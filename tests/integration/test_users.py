@@ -305,6 +305,7 @@ def test_rotation_keeps_running_job_and_tokens_and_rejects_old_secrets(tmp_path)
         workers = [start_worker() for _ in range(2)]
         old_path = shutil.copy(deployment.credentials_path, tmp_path / "old")
         user = create_user(deployment, workers[0], "alice", "analyst", ["synthetic://"])
+        old_token_path = shutil.copy(user.token_path, tmp_path / "old_token")
         job_path = user.submit_job(deployment.generate_long_job(), worker_count=2)
         steps = re.findall(r"cluster rotate (\w+)", (REPOSITORY / "docs/users.md").read_text())
         assert (
@@ -327,6 +328,8 @@ def test_rotation_keeps_running_job_and_tokens_and_rejects_old_secrets(tmp_path)
         assert user.request_document(job_path)["state"] == "running"
         old_headers = {"Authorization": "Bearer " + json.loads(old_path.read_text().splitlines()[0])["token"]}
         assert workers[0].send_request("GET", "/v1/jobs", headers=old_headers).status == 401
+        process = user.run_command("list", "--credentials", old_token_path, "--timeout=1ms", exit_code=3)
+        assert "lack the CA certificate" in process.stderr
 
 
 def test_checks_of_policy_do_not_pass_for_token_that_sees_less(add_user, alice, job, outcome, tmp_path):

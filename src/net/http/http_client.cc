@@ -47,6 +47,14 @@ httplib::Request convert_request(const HttpRequest& source) {
   return request;
 }
 
+std::string describe_error(httplib::Error error) {
+  // httplib reports an unknown CA as either error, and an interrupted handshake as the first.
+  const bool is_tls_error = error == httplib::Error::SSLConnection || error == httplib::Error::SSLServerVerification;
+  return httplib::to_string(error) +
+         (is_tls_error ? "; the credentials may be another cluster's, or lack the CA certificate of `cluster rotate`"
+                       : "");
+}
+
 }  // namespace
 
 class HttpClient::Implementation {
@@ -105,7 +113,7 @@ HttpResponse HttpClient::download_response(const HttpRequest& request, const std
   httplib::Response reply;
   if (auto error = httplib::Error::Success; !client.send(message, reply, error)) {
     throw_unavailable("cannot complete {} {} at {}: {}", request.method, request.path, implementation_->address,
-                      httplib::to_string(error));
+                      describe_error(error));
   }
   implementation_->last_response_time = std::chrono::steady_clock::now();
   response.status = reply.status;
