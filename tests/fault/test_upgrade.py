@@ -143,10 +143,14 @@ def test_other_release_does_not_harm_job_whose_workers_are_lost(
             file_faults.wait_for_injection("stop_after_link")
             acceptor.process.kill()
             acceptor.process.wait()
+        has_record = any(deployment.store.glob("records/*"))  # A table's pin precedes the record.
         other_worker = deployment.start_worker("--listen", acceptor.address, program=other_program)
         job_path = other_worker.submit_job(job, request_id="nightly")
         status = other_worker.request_document(job_path + "?wait_ms=5000")
         if subprocess.check_output([other_program, "--version"]).split()[-1] == b"0.5.0":
+            if not has_record:  # Release 0.5.0 has accepted the job itself.
+                assert "is a Delta Lake table" in status["error"]
+                return
             assert status["state"] not in FINAL_STATES, status
             assert not has_joined_plan(other_worker)
         worker = deployment.start_worker()

@@ -11,11 +11,12 @@ from deployment import Deployment
 from support.program import REPOSITORY, Cluster, read_json, run_command
 
 GOLDEN_DIRECTORY = REPOSITORY / "tests/golden"
+CSV_BUNDLE_NAMES = ["categorical", "strata_0.3.0", "strata_0.5.0"]
 
 
-@pytest.mark.parametrize("name", ["numeric", "categorical", "payoffs", "profit", "filter", "cited_manifest"])
+@pytest.mark.parametrize("name", ["numeric", "payoffs", "profit", "filter", "cited_manifest", *CSV_BUNDLE_NAMES])
 def test_golden_bundle_verifies_in_empty_store(tmp_path, name):
-    options = ["--input", GOLDEN_DIRECTORY / "offers.csv"] if name == "categorical" else []
+    options = ["--input", GOLDEN_DIRECTORY / "offers.csv"] if name in CSV_BUNDLE_NAMES else []
     process = run_command("verify", GOLDEN_DIRECTORY / f"{name}.bundle", "--store", tmp_path, "--workers", 2, *options)
     assert process.stdout.startswith("verified")
 

@@ -1,4 +1,4 @@
-"""Stores that earlier releases wrote open whole, and their unfinished jobs finish."""
+"""Stores that earlier releases wrote open whole, also after gc, and their unfinished jobs finish."""
 
 import hashlib
 import json
@@ -12,24 +12,36 @@ from test_old_defaults import write_object
 
 STORES_DIRECTORY = Path(__file__).parent.parent / "golden/stores"
 REQUEST_IDS = ["accepted", "planned", "finished"]  # The latest first.
+GC_ARGUMENTS = ["gc", "--older-than=1ms", "--include=manifests", "--include=inventories"]
 
 
 def get_job_id(request_id):
     return hashlib.sha256(request_id.encode()).hexdigest()[:24]
 
 
-@pytest.mark.parametrize("has_index", [True, False])
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.4.1"])
-def test_unfinished_jobs_of_earlier_release_finish_with_its_result(tmp_path, release, has_index):
-    store = shutil.copytree(STORES_DIRECTORY / release, tmp_path / "store", copy_function=shutil.copyfile)
-    finished_outcome = (store / "outcomes" / get_job_id("finished")).read_bytes()
+def restore_store(deployment, release):
+    """Replaces the deployment's store, and gives its credentials the cluster id that accepted the store's jobs."""
+    (cluster_path,) = deployment.store.glob("clusters/*")
+    (cluster_id,) = {entry.stem for entry in (STORES_DIRECTORY / release / "active").iterdir()}
+    credentials = deployment.credentials_path.read_text()
+    deployment.credentials_path.write_text(credentials.replace(cluster_path.name, cluster_id))
+    shutil.rmtree(deployment.store)
+    shutil.copytree(STORES_DIRECTORY / release, deployment.store, copy_function=shutil.copyfile)
+    deployment.read_output("cluster", "credentials", "--store", deployment.store)
+    return deployment.store
+
+
+@pytest.mark.parametrize(("has_index", "has_early_gc"), [(True, False), (False, False), (True, True), (False, True)])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.4.1", "0.5.0"])
+def test_unfinished_jobs_of_earlier_release_finish_with_its_result(tmp_path, release, has_index, has_early_gc):
     with Deployment(tmp_path) as deployment:
-        (cluster_path,) = store.glob("clusters/*")
-        for entry in list(store.glob("active/*")):
-            if has_index:
-                entry.rename(entry.with_stem(cluster_path.name))
-            else:
-                entry.unlink()
+        store = restore_store(deployment, release)
+        finished_outcome = (store / "outcomes" / get_job_id("finished")).read_bytes()
+        if not has_index:
+            for name in "active", "reservations":
+                shutil.rmtree(store / name, ignore_errors=True)
+        if has_early_gc:
+            deployment.read_output(*GC_ARGUMENTS, "--store", store)
         worker = deployment.start_worker()
         for request_id in REQUEST_IDS:
             job_id = get_job_id(request_id)
@@ -41,6 +53,12 @@ def test_unfinished_jobs_of_earlier_release_finish_with_its_result(tmp_path, rel
             assert worker.request_document("/v1/jobs", {"job": job, "request_id": request_id})["is_repeated"]
         assert [job["request_id"] for job in worker.request_document("/v1/jobs")["jobs"]] == REQUEST_IDS
         wait_until(lambda: not any(store.glob("active/*")))
+        deployment.read_output(*GC_ARGUMENTS, "--cluster", worker.address)
+        for request_id in REQUEST_IDS:
+            arguments = ["--bundle", "--output", tmp_path / "later.bundle", "--cluster", worker.address]
+            deployment.read_output("export", get_job_id(request_id), *arguments)
+            assert (tmp_path / "later.bundle").read_bytes() == (tmp_path / f"{request_id}.bundle").read_bytes()
+        deployment.read_output("verify", tmp_path / "finished.bundle", "--cluster", worker.address)
     assert (store / "outcomes" / get_job_id("finished")).read_bytes() == finished_outcome
 
 
