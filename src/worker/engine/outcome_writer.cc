@@ -77,8 +77,7 @@ void save_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& 
   if (completion.plan && outcome.inventory_digest.empty())
     outcome.inventory_digest = completion.plan->get_content().job().inventory_digest();
   RunReport report = completion.report;
-  call_retriable(
-      [&] { report.add_missing_plans(std::bind_front(&RecoveryStore::load_plan, loader.get_recovery_store())); });
+  report.add_missing_plans(std::bind_front(&RecoveryStore::try_load_plan, loader.get_recovery_store()));
   outcome.run_report.update(
       report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000));
   const auto saved = call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome), manifest_copy); });

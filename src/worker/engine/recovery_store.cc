@@ -65,8 +65,13 @@ PlanPointer RecoveryStore::load_latest_plan() const {
   return nullptr;
 }
 
-PlanPointer RecoveryStore::load_plan(uint64_t epoch) const {
-  return read_plan(append_number(prefix_ + "plans/", epoch));
+PlanPointer RecoveryStore::try_load_plan(uint64_t epoch) const {
+  try {
+    return read_plan(append_number(prefix_ + "plans/", epoch));
+  } catch (const Error& error) {
+    log_debug(job_id_, "cannot read the plan of epoch={}: {}", epoch, error.what());
+    return nullptr;
+  }
 }
 
 PlanPointer RecoveryStore::store_plan(const PlanPointer& plan, bool needs_barrier) const {

@@ -20,8 +20,8 @@ class RecoveryStore {
 
   // Returns null if the job has no plan.
   [[nodiscard]] PlanPointer load_latest_plan() const;
-  // Returns null if the first key of `epoch` has no usable plan.
-  [[nodiscard]] PlanPointer load_plan(uint64_t epoch) const;
+  // Returns null if the first key of `epoch` has no usable plan, or the store fails.
+  [[nodiscard]] PlanPointer try_load_plan(uint64_t epoch) const;
   // Returns the plan of `plan`'s epoch, which is another one if that was stored first. No result depends on
   // a plan's durability, so `needs_barrier` only tests that the store takes durable writes.
   [[nodiscard]] PlanPointer store_plan(const PlanPointer& plan, bool needs_barrier = false) const;
