@@ -20,24 +20,24 @@ size_t get_chunk_offset(size_t chunk_index, uint32_t bit_width) {
   return kHeaderSize + chunk_index * get_packed_size(kChunkRowCount, bit_width);
 }
 
-uint32_t get_bit_width(uint32_t max_bin) { return std::bit_width(max_bin | 1); }
+uint32_t compute_bit_width(uint32_t max_bin) { return std::bit_width(max_bin | 1); }
 
 uint32_t find_bit_width(std::span<const uint16_t> bins) {
   uint16_t used_bits = 0;
   for (const uint16_t bin : bins) used_bits |= bin;
-  return get_bit_width(used_bits);
+  return compute_bit_width(used_bits);
 }
 
 }  // namespace
 
 size_t get_bin_column_size(size_t row_count, uint32_t bin_count) {
-  return get_chunk_offset(hwy::DivCeil(row_count, kChunkRowCount), get_bit_width(bin_count - 1));
+  return get_chunk_offset(hwy::DivCeil(row_count, kChunkRowCount), compute_bit_width(bin_count - 1));
 }
 
 BinColumnWriter::BinColumnWriter(uint32_t bin_count, std::span<std::byte> output, bool may_omit_bit)
     : output_(output),
-      max_bit_width_(get_bit_width(bin_count - 1)),
-      bit_width_(may_omit_bit ? get_bit_width(bin_count - 2) : max_bit_width_) {}
+      max_bit_width_(compute_bit_width(bin_count - 1)),
+      bit_width_(may_omit_bit ? compute_bit_width(bin_count - 2) : max_bit_width_) {}
 
 void BinColumnWriter::append_bins(std::span<const uint16_t> bins) {
   while (!bins.empty()) {
@@ -77,8 +77,9 @@ size_t BinColumnWriter::finish_column() {
 
 BinColumnView::BinColumnView(std::span<const std::byte> bytes, size_t row_count, uint32_t bin_count)
     : data_(bytes.data()), row_count_(row_count), bit_width_(bytes.empty() ? 0 : static_cast<uint32_t>(bytes[0])) {
-  if (bit_width_ == 0 || bit_width_ > get_bit_width(bin_count - 1)) {
-    throw_internal("cannot read bin column: bit_width={}, expected 1 to {}", bit_width_, get_bit_width(bin_count - 1));
+  if (bit_width_ == 0 || bit_width_ > compute_bit_width(bin_count - 1)) {
+    throw_internal("cannot read bin column: bit_width={}, expected 1 to {}", bit_width_,
+                   compute_bit_width(bin_count - 1));
   }
   const size_t expected_size = get_chunk_offset(hwy::DivCeil(row_count, kChunkRowCount), bit_width_);
   if (bytes.size() < expected_size) {
@@ -105,11 +106,13 @@ std::span<const uint16_t> BinColumnView::read_chunk(size_t first_row, BinChunk& 
   return result;
 }
 
+const uint16_t* BinColumnView::get_words() const { return reinterpret_cast<const uint16_t*>(data_ + kHeaderSize); }
+
 void BinColumnView::gather_bins(std::span<const uint32_t> rows, uint16_t* bins) const {
   constexpr size_t kPrefetchDistance = 48;
   constexpr uint32_t kWordBits = 16;
   constexpr uint32_t kLaneCount = kStripeSize / sizeof(uint16_t);
-  const auto* words = reinterpret_cast<const uint16_t*>(data_ + kHeaderSize);
+  const uint16_t* const words = get_words();
   const uint32_t bit_width = bit_width_;
   // A block fills whole words, so each lane is one bit stream through all blocks.
   const auto find_word = [=](uint32_t row, uint32_t bit_index) {

@@ -59,6 +59,10 @@ class BinColumnView {
   // Writes the bin of rows[i] to bins[i].
   void gather_bins(std::span<const uint32_t> rows, uint16_t* bins) const;
 
+  // For loops that unpack bins themselves: the first stripe (bit_packing.h). The stripe before it is readable.
+  [[nodiscard]] const uint16_t* get_words() const;
+  [[nodiscard]] uint32_t get_bit_width() const { return bit_width_; }
+
  private:
   const std::byte* data_;
   size_t row_count_;

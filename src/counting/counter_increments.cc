@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <type_traits>
 #include <utility>
 #include <variant>
 
 #include "counting/pending_prefetch.h"
+#include "encoding/bit_packing.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "counting/counter_increments.cc"
@@ -23,17 +25,96 @@ namespace {
 
 constexpr size_t kMaxBatchSize = 2 * kChunkRowCount;
 constexpr size_t kGroupSize = 32;
-constexpr size_t kMinPrefetchingGroupCount = 4;
+constexpr size_t kMinPrefetchingRowCount = 4 * kGroupSize;
+constexpr size_t kCheckPeriod = 8;
+constexpr size_t kPrefetchRowCount = 2048;
+
+// Prefetches `bytes` in `part_count` parts, because a burst of prefetches stalls the core.
+class Prefetcher {
+ public:
+  HWY_INLINE Prefetcher(std::span<const std::byte> bytes, uint32_t part_count)
+      : line_(bytes.data()), step_(hwy::DivCeil<uint32_t, uint32_t>(bytes.size(), std::max(part_count, 1U))) {}
+
+  HWY_INLINE void prefetch_part() {
+    for (size_t offset = 0; offset < step_; offset += kCacheLineSize) prefetch_to_level_2(line_ + offset);
+    line_ += step_;
+  }
+
+ private:
+  const std::byte* line_;
+  size_t step_;
+};
+
+// The two sources of bins. Rows count from the current group of kGroupSize rows.
+struct UnpackedBins {
+  void skip_groups(size_t group_count) { bins += group_count * kGroupSize; }
+  [[nodiscard]] uint32_t get_bin(size_t row) const { return bins[row]; }
+
+  template <typename Tag>
+  [[nodiscard]] HWY_INLINE hn::Vec<Tag> load_bins(Tag tag, size_t lane) const {
+    return hn::LoadU(tag, bins + lane);
+  }
+
+  // Returns the bytes to prefetch while `row_count` rows are counted. A short batch is followed by the rest of its
+  // caller's bins.
+  static std::span<const std::byte> take_later_bytes(size_t row_count) {
+    return row_count < kMinPrefetchingRowCount ? std::span<const std::byte>() : std::exchange(pending_prefetch, {});
+  }
+
+  const uint16_t* bins;
+};
+
+// A group is one stripe of bit_packing.h, so its bins end at the same bit of their words.
+struct PackedBins {
+  static constexpr size_t kWordBits = 16;
+  static_assert(kGroupSize * sizeof(uint16_t) == kStripeSize);
+
+  void skip_groups(size_t group_count) { last_bit += group_count * bit_width; }
+  [[nodiscard]] size_t get_last_bit(size_t row) const { return last_bit + row / kGroupSize * bit_width; }
+  [[nodiscard]] const uint16_t* get_last_words(size_t row) const {
+    return words + get_last_bit(row) / kWordBits * kGroupSize;
+  }
+
+  [[nodiscard]] uint32_t get_bin(size_t row) const {
+    const uint16_t* const word = get_last_words(row) + row % kGroupSize;
+    const uint32_t bits = uint32_t{*word} << kWordBits | *(word - kGroupSize);
+    return bits << (kWordBits - 1 - get_last_bit(row) % kWordBits) >> (2 * kWordBits - bit_width);
+  }
+
+  // Like get_bin. The two halves of a product shift a pair of words to the left.
+  template <typename Tag>
+  [[nodiscard]] HWY_INLINE hn::Vec<Tag> load_bins(Tag tag, size_t lane) const {
+    static constexpr auto kFactors = [] {
+      std::array<uint16_t, kWordBits> factors{};
+      for (size_t bit = 0; bit < kWordBits; ++bit) factors[bit] = 1U << (kWordBits - 1 - bit);
+      return factors;
+    }();
+    const uint16_t* const word = get_last_words(0) + lane;
+    const auto factors = hn::Set(tag, kFactors[last_bit % kWordBits]);
+    const auto bits =
+        hn::Or(hn::Mul(hn::LoadU(tag, word), factors), hn::MulHigh(hn::LoadU(tag, word - kGroupSize), factors));
+    return hn::ShiftRightSame(bits, static_cast<int>(kWordBits - bit_width));
+  }
+
+  [[nodiscard]] std::span<const std::byte> take_later_bytes(size_t row_count) const {
+    return std::as_bytes(std::span(get_last_words(kPrefetchRowCount), get_last_words(kPrefetchRowCount + row_count)));
+  }
+
+  const uint16_t* words;
+  size_t bit_width;
+  size_t last_bit = bit_width - 1;  // Of each lane's bin in the current group.
+};
 
 // The following functions append the index of each row's counter, counted from the table with the offset 1. With
-// kSkipsRows they omit the skipped bin and listed rows. Those with vectors take whole groups of rows.
+// kSkipsRows they omit the skipped bin and listed rows. `offsets` begins with that of the first row.
 
-template <typename Index, typename Offset>
-HWY_INLINE Index* append_row_indices(std::span<const uint16_t> bins, const Offset* offsets, uint32_t stride,
+template <typename Bins, typename Index, typename Offset>
+HWY_INLINE Index* append_row_indices(Bins bins, Range rows, const Offset* offsets, uint32_t stride,
                                      uint32_t skipped_bin, Index* end) {
-  for (size_t row = 0; row < bins.size(); ++row) {
-    *end = (offsets[row] - 1) * stride + bins[row];
-    end += size_t{bins[row] != skipped_bin} & size_t{offsets[row] != 0};
+  for (size_t row = rows.begin; row < rows.end; ++row, ++offsets) {
+    const uint32_t bin = bins.get_bin(row);
+    *end = (*offsets - 1) * stride + bin;
+    end += size_t{bin != skipped_bin} & size_t{*offsets != 0};
   }
   return end;
 }
@@ -74,9 +155,9 @@ HWY_INLINE Index* append_vector(Tag tag, hn::Vec<Tag> indices, hn::Vec<Tag> sign
   return end + hn::CountTrue(tag, is_counted);
 }
 
-// Bins, offsets and `stride` are less than 2^15. The order of the indices is not that of the rows.
-template <bool kSkipsRows, typename Index, typename Offset>
-HWY_INLINE Index* append_group_indices(std::span<const uint16_t> bins, const Offset* offsets,
+// Advances `bins`. Bins, offsets and `stride` are less than 2^15. The order of the indices is not that of the rows.
+template <bool kSkipsRows, typename Bins, typename Index, typename Offset>
+HWY_INLINE Index* append_group_indices(Bins& bins, size_t group_count, const Offset* offsets,
                                        const CounterTables& layout, Index* end) {
   const uint32_t stride = layout.stride;
   const uint32_t skipped_bin = layout.skipped_bin;
@@ -85,11 +166,11 @@ HWY_INLINE Index* append_group_indices(std::span<const uint16_t> bins, const Off
   const hn::RepartitionToWide<decltype(tag)> word_tag;
   const auto copies =
       hn::Mul(hn::And(hn::Iota(tag, 0), hn::Set(tag, kCounterCopyCount - 1)), hn::Set(tag, layout.copy_stride));
-  for (size_t row = 0; row < bins.size(); row += kGroupSize) {
+  for (; group_count > 0; --group_count, bins.skip_groups(1), offsets += kGroupSize) {
     HWY_UNROLL(4)
     for (size_t lane = 0; lane < kGroupSize; lane += hn::Lanes(tag)) {
-      const auto bin_vector = hn::LoadU(tag, reinterpret_cast<const int16_t*>(&bins[row + lane]));
-      const auto tables = load_tables<kSkipsRows>(tag, offsets + row + lane, bin_vector, skipped_bin);
+      const auto bin_vector = hn::BitCast(tag, bins.load_bins(hn::RebindToUnsigned<decltype(tag)>(), lane));
+      const auto tables = load_tables<kSkipsRows>(tag, offsets + lane, bin_vector, skipped_bin);
       const auto cells = hn::Add(bin_vector, copies);
       if constexpr (sizeof(Index) == 2) {
         end = append_vector<kSkipsRows>(tag, hn::MulAdd(tables, hn::Set(tag, stride), cells), tables, end);
@@ -107,54 +188,53 @@ HWY_INLINE Index* append_group_indices(std::span<const uint16_t> bins, const Off
 }
 #endif
 
-// Returns whether the counter wrapped. Compilers would add an instruction for the address.
+// Returns whether the counter has overflowed. Compilers would add an instruction for the address.
 template <typename Counter>
 HWY_INLINE bool increment_counter(Counter& counter) {
   bool is_zero = false;
+  bool is_negative = false;
 #if HWY_ARCH_X86_64 && !HWY_IS_SANITIZER
-  asm("add%z0 $1, %0" : "+m"(counter), "=@ccz"(is_zero));
+  if constexpr (std::is_signed_v<Counter>) {
+    asm("add%z0 $1, %0" : "+m"(counter), "=@ccs"(is_negative));
+  } else {
+    asm("add%z0 $1, %0" : "+m"(counter), "=@ccz"(is_zero));
+  }
 #else
-  is_zero = ++counter == 0;
+  counter = static_cast<Counter>(counter + 1);
+  is_zero = counter == 0;
+  is_negative = std::cmp_less(counter, 0);
 #endif
-  return sizeof(Counter) == 1 && is_zero;
+  return sizeof(Counter) == 1 && (std::is_signed_v<Counter> ? is_negative : is_zero);
 }
 
-// Increments the counters of the current run, and prefetches between its groups.
+// Increments the counters of the current run.
 template <typename Counter, typename Index>
 class Incrementer {
  public:
-  // It prefetches `later_offsets` and pending_prefetch over `group_count` groups.
-  HWY_INLINE Incrementer(const CounterTables& tables, uint32_t group_count, std::span<const std::byte> later_offsets)
+  HWY_INLINE explicit Incrementer(const CounterTables& tables)
       : base_((tables.run->base_index + 1) * tables.stride),
         counters_(std::get<Counter*>(tables.counters) + base_),
-        overflow_end_(tables.overflow_end),
-        offset_line_(later_offsets.data()),
-        offset_step_(hwy::DivCeil<uint32_t, uint32_t>(later_offsets.size(), std::max(group_count, 1U))) {
-    // A short batch is followed by the rest of its caller's bins.
-    if (group_count < kMinPrefetchingGroupCount) return;
-    const std::span<const std::byte> later_bins = std::exchange(pending_prefetch, {});
-    bin_line_ = later_bins.data();
-    bin_step_ = hwy::DivCeil<uint32_t, uint32_t>(later_bins.size(), group_count);
-  }
+        overflow_end_(tables.overflow_end) {}
 
   [[nodiscard]] uint32_t* get_overflow_end() const { return overflow_end_; }
 
-  HWY_INLINE void increment_index(size_t index) {
-    if (increment_counter(counters_[index])) [[unlikely]]
+  HWY_INLINE void increment_index(size_t index, bool is_sampled = true) {
+    const bool has_overflowed = increment_counter(counters_[index]);
+    if (!is_sampled && std::is_signed_v<Counter>) return;
+    if (__builtin_expect_with_probability(has_overflowed, true, 0.001)) {
+      if constexpr (std::is_signed_v<Counter>) counters_[index] &= INT8_MAX;
       *overflow_end_++ = base_ + index;
+    }
   }
 
   // Loads and stores limit the loop, so one load fetches two indices.
   HWY_INLINE void increment_group(const Index* indices) {
-    hwy::Prefetch(std::exchange(offset_line_, offset_line_ + offset_step_));
-    for (size_t offset = 0; offset < bin_step_; offset += kCacheLineSize) prefetch_to_level_2(bin_line_ + offset);
-    bin_line_ += bin_step_;
     HWY_UNROLL(16)
     for (size_t lane = 0; lane < kGroupSize; lane += 2) {
       hwy::UnsignedFromSize<2 * sizeof(Index)> pair = 0;
       std::memcpy(&pair, indices + lane, sizeof(pair));
-      increment_index(static_cast<Index>(pair));
-      increment_index(pair >> 8 * sizeof(Index));
+      increment_index(static_cast<Index>(pair), /*is_sampled=*/false);
+      increment_index(pair >> 8 * sizeof(Index), /*is_sampled=*/lane % kCheckPeriod == 0);
     }
   }
 
@@ -162,24 +242,21 @@ class Incrementer {
   const uint32_t base_;
   Counter* const counters_;
   uint32_t* overflow_end_;
-  const std::byte* offset_line_;
-  const size_t offset_step_;
-  const std::byte* bin_line_ = nullptr;
-  size_t bin_step_ = 0;
 };
 
-template <typename Offset>
-std::span<const std::byte> get_later_offsets(const Offset* offsets, size_t count) {
-  return std::as_bytes(std::span(offsets + kMaxBatchSize, count));
-}
-
 template <typename Counter, typename Index>
-HWY_NOINLINE void increment_indices(std::span<const Index> indices, std::span<const std::byte> later_offsets,
-                                    CounterTables& tables) {
-  Incrementer<Counter, Index> incrementer(tables, indices.size() / kGroupSize, later_offsets);
+HWY_NOINLINE void increment_indices(std::span<const Index> indices, std::span<const std::byte> later_bins,
+                                    std::span<const std::byte> later_offsets, CounterTables& tables) {
+  Incrementer<Counter, Index> incrementer(tables);
+  Prefetcher bin_prefetcher(later_bins, indices.size() / kGroupSize);
+  Prefetcher offset_prefetcher(later_offsets, indices.size() / kGroupSize);
   const Index* next = indices.data();
   const Index* const end = next + indices.size();
-  for (; next + kGroupSize <= end; next += kGroupSize) incrementer.increment_group(next);
+  for (; next + kGroupSize <= end; next += kGroupSize) {
+    bin_prefetcher.prefetch_part();
+    offset_prefetcher.prefetch_part();
+    incrementer.increment_group(next);
+  }
   for (; next < end; ++next) incrementer.increment_index(*next);
   tables.overflow_end = incrementer.get_overflow_end();
   tables.increment_count += indices.size();
@@ -187,68 +264,90 @@ HWY_NOINLINE void increment_indices(std::span<const Index> indices, std::span<co
 
 #if HWY_TARGET != HWY_SCALAR
 // Counts whole groups without skipped rows. The vector units compute later indices during the increments.
-template <typename Counter, typename Index, typename Offset>
-HWY_NOINLINE void count_full_groups(std::span<const uint16_t> bins, const Offset* offsets, CounterTables& tables) {
+template <typename Counter, typename Index, typename Bins, typename Offset>
+HWY_NOINLINE void count_full_groups(Bins bins, size_t row_count, const Offset* offsets, CounterTables& tables) {
   constexpr size_t kLeadSize = 3 * kGroupSize;
-  HWY_ALIGN std::array<Index, 8 * kGroupSize> ring;
+  constexpr size_t kRingSize = 8 * kGroupSize;
+  HWY_ALIGN std::array<Index, kRingSize> ring;
   const CounterTables layout = tables;  // Increments cannot alias the copy.
-  Incrementer<Counter, Index> incrementer(tables, bins.size() / kGroupSize, get_later_offsets(offsets, bins.size()));
-  append_group_indices<false>(bins.first(std::min(kLeadSize, bins.size())), offsets, layout, ring.data());
-  for (size_t row = 0; row < bins.size(); row += kGroupSize) {
-    if (const size_t later_row = row + kLeadSize; later_row < bins.size()) [[likely]] {
-      append_group_indices<false>(bins.subspan(later_row, kGroupSize), offsets + later_row, layout,
-                                  &ring[later_row % ring.size()]);
+  Incrementer<Counter, Index> incrementer(tables);
+  [[maybe_unused]] Prefetcher prefetcher(bins.take_later_bytes(row_count), row_count / kGroupSize);
+  append_group_indices<false>(bins, std::min(kLeadSize, row_count) / kGroupSize, offsets, layout, ring.data());
+  for (size_t row = kLeadSize; row < row_count + kLeadSize; row += kGroupSize) {
+    if constexpr (std::is_same_v<Bins, PackedBins>) {
+      hwy::Prefetch(bins.get_last_words(0) + kPrefetchRowCount / 2);
+    } else {
+      prefetcher.prefetch_part();
     }
-    incrementer.increment_group(&ring[row % ring.size()]);
+    hwy::Prefetch(offsets + row + kPrefetchRowCount);
+    if (row < row_count) [[likely]]
+      append_group_indices<false>(bins, 1, offsets + row, layout, &ring[row % kRingSize]);
+    incrementer.increment_group(&ring[(row - kLeadSize) % kRingSize]);
   }
   tables.overflow_end = incrementer.get_overflow_end();
-  tables.increment_count += bins.size();
+  tables.increment_count += row_count;
 }
 #endif
 
-template <typename Counter, typename Index, typename Offset>
-void count_batch(std::span<const uint16_t> bins, CounterTables& tables) {
+// Counts at least one of `rows`, which begin in the current group and lie in the current run. Returns their number.
+template <typename Counter, typename Index, typename Offset, typename Bins>
+size_t count_batch(Bins bins, Range rows, CounterTables& tables) {
   HWY_ALIGN std::array<Index, kMaxBatchSize + kGroupSize> buffer;
   const TableRun& run = *tables.run;
   const Offset* const offsets = std::get<const Offset*>(run.offsets) + (tables.position - run.positions.begin);
+  const size_t row_count = std::min(rows.end, rows.begin > 0 ? kGroupSize : kMaxBatchSize) - rows.begin;
+  size_t vector_row_count = 0;
   Index* end = buffer.data();
-  size_t row = 0;
 #if HWY_TARGET != HWY_SCALAR
-  if (tables.stride <= INT16_MAX && run.max_offset <= INT16_MAX) {
-    row = hwy::RoundDownTo(bins.size(), kGroupSize);
-    if (tables.skipped_bin != kNoFrequentBin || run.has_listed_rows) {
-      end = append_group_indices<true>(bins.first(row), offsets, tables, end);
-    } else {
-      count_full_groups<Counter, Index>(bins.first(row), offsets, tables);
+  if (row_count >= kGroupSize && tables.stride <= INT16_MAX && run.max_offset <= INT16_MAX) {
+    if (tables.skipped_bin == kNoFrequentBin && !run.has_listed_rows) {
+      vector_row_count = hwy::RoundDownTo(rows.size(), kGroupSize);
+      count_full_groups<Counter, Index>(bins, vector_row_count, offsets, tables);
+      return vector_row_count;
     }
+    vector_row_count = hwy::RoundDownTo(row_count, kGroupSize);
+    Bins group_bins = bins;
+    end = append_group_indices<true>(group_bins, row_count / kGroupSize, offsets, tables, end);
   }
 #endif
-  end = append_row_indices(bins.subspan(row), offsets + row, tables.stride, tables.skipped_bin, end);
-  if (end != buffer.data())
-    increment_indices<Counter, Index>({buffer.data(), end}, get_later_offsets(offsets, bins.size()), tables);
+  end = append_row_indices(bins, {rows.begin + vector_row_count, rows.begin + row_count}, offsets + vector_row_count,
+                           tables.stride, tables.skipped_bin, end);
+  increment_indices<Counter, Index>({buffer.data(), end}, bins.take_later_bytes(row_count),
+                                    std::as_bytes(std::span(offsets + kPrefetchRowCount, row_count)), tables);
+  return row_count;
 }
 
-template <typename Counter>
-void count_run_batch(std::span<const uint16_t> bins, CounterTables& tables) {
+template <typename Counter, typename Bins>
+size_t count_run_batch(Bins bins, Range rows, CounterTables& tables) {
   const TableRun& run = *tables.run;
   if (std::holds_alternative<const uint16_t*>(run.offsets))
-    return count_batch<Counter, uint32_t, uint16_t>(bins, tables);
-  if (run.max_offset * tables.stride > UINT16_MAX) return count_batch<Counter, uint32_t, uint8_t>(bins, tables);
-  count_batch<Counter, uint16_t, uint8_t>(bins, tables);
+    return count_batch<Counter, uint32_t, uint16_t>(bins, rows, tables);
+  if (run.max_offset * tables.stride > UINT16_MAX) return count_batch<Counter, uint32_t, uint8_t>(bins, rows, tables);
+  return count_batch<Counter, uint16_t, uint8_t>(bins, rows, tables);
 }
 
-void increment_counters(std::span<const uint16_t> bins, CounterTables& tables) {
-  while (!bins.empty()) {
+template <typename Bins>
+void count_rows(Bins bins, Range rows, CounterTables& tables) {
+  while (!rows.empty()) {
     if (tables.position == tables.run->positions.end) ++tables.run;
-    const size_t count = std::min({bins.size(), kMaxBatchSize, tables.run->positions.end - tables.position});
-    if (std::holds_alternative<uint8_t*>(tables.counters)) {
-      count_run_batch<uint8_t>(bins.first(count), tables);
-    } else {
-      count_run_batch<uint32_t>(bins.first(count), tables);
-    }
-    bins = bins.subspan(count);
-    tables.position += count;
+    Bins group_bins = bins;
+    group_bins.skip_groups(rows.begin / kGroupSize);
+    const size_t lane = rows.begin % kGroupSize;
+    const Range run_rows{lane, lane + std::min(rows.size(), tables.run->positions.end - tables.position)};
+    const size_t row_count = std::visit([&]<typename Counter>(Counter* /*counters*/)
+                                            HWY_ATTR { return count_run_batch<Counter>(group_bins, run_rows, tables); },
+                                        tables.counters);
+    rows.begin += row_count;
+    tables.position += row_count;
   }
+}
+
+void count_unpacked_rows(std::span<const uint16_t> bins, CounterTables& tables) {
+  count_rows(UnpackedBins{bins.data()}, {0, bins.size()}, tables);
+}
+
+void count_packed_rows(const BinColumnView& column, Range rows, CounterTables& tables) {
+  count_rows(PackedBins{column.get_words(), column.get_bit_width()}, rows, tables);
 }
 
 }  // namespace
@@ -258,10 +357,15 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace exactsplit {
 
-HWY_EXPORT(increment_counters);
+HWY_EXPORT(count_unpacked_rows);
+HWY_EXPORT(count_packed_rows);
 
 void increment_counters(std::span<const uint16_t> bins, CounterTables& tables) {
-  HWY_DYNAMIC_DISPATCH(increment_counters)(bins, tables);
+  HWY_DYNAMIC_DISPATCH(count_unpacked_rows)(bins, tables);
+}
+
+void increment_counters(const BinColumnView& column, Range rows, CounterTables& tables) {
+  HWY_DYNAMIC_DISPATCH(count_packed_rows)(column, rows, tables);
 }
 
 }  // namespace exactsplit

@@ -19,6 +19,10 @@ class PackedRows {
 
   [[nodiscard]] size_t get_row_count() const { return parts_.empty() ? 0 : parts_.back().rows.end; }
 
+  // Calls `visit` for each column that has some of `rows`, in row order, with their rows in it and their first row.
+  using PartVisitor = std::function<void(const BinColumnView& column, Range column_rows, size_t first_row)>;
+  void visit_parts(Range rows, const PartVisitor& visit) const;
+
   // Passes the bins of those `rows` that `selection` has to `consume`, in row order.
   void read_bins(const RowSelection& selection, Range rows, const BinConsumer& consume) const;
 

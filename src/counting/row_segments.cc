@@ -412,11 +412,17 @@ std::vector<Range> order_by_treatment(std::span<const TableRun> runs) {
 std::vector<uint16_t> assign_tables(std::span<const uint64_t> expected_row_counts, uint32_t class_count, size_t stride,
                                     size_t max_bytes) {
   const size_t max_table_count = std::clamp<size_t>(max_bytes / stride, 1, UINT16_MAX);
+  const uint64_t row_count = std::reduce(expected_row_counts.begin(), expected_row_counts.end());
   uint64_t max_listed_count = get_max_list_size(stride);
   if (3 * expected_row_counts.size() >= 2 * max_table_count) {
     // Fewer than max_table_count segments can exceed this share of the rows.
-    const uint64_t row_share = std::reduce(expected_row_counts.begin(), expected_row_counts.end()) / max_table_count;
-    max_listed_count = std::max(max_listed_count, row_share);
+    max_listed_count = std::max(max_listed_count, row_count / max_table_count);
+  } else {
+    // One listed row slows down the counting of its whole run, which outweighs the cost of few further tables.
+    constexpr uint64_t kMinRowsPerFurtherCounter = 16;
+    const uint64_t listed_segment_count = std::ranges::count_if(
+        expected_row_counts, [=](uint64_t count) { return count > 0 && count <= max_listed_count; });
+    if (listed_segment_count * stride * kMinRowsPerFurtherCounter <= row_count) max_listed_count = 0;
   }
   std::vector<uint16_t> table_indices(expected_row_counts.size());
   uint16_t table_count = 0;

@@ -3,16 +3,12 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
-#include <tuple>
 #include <utility>
 
-#include "common/preemption.h"
 #include "counting/huge_page_buffer.h"
-#include "counting/pending_prefetch.h"
 #include "encoding/histogram_view.h"
 #include "encoding/reductions.h"
 #include "encoding/scratch_buffer.h"
-#include "model/class_layout.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "counting/tile_counter.cc"
@@ -44,26 +40,13 @@ HWY_EXPORT(widen_counters);
 
 namespace {
 
-constexpr uint32_t kRowsPerOverflow = 256;
 // Of 32-bit counters: the tables of one node with 16 classes and 4,096 bins, and those of one treatment, which must fit
 // in the L1 cache (journal/prepared-counting.md).
 constexpr size_t kMaxWideCounterBytes = size_t{288} << 10;
 constexpr size_t kMaxLiveWideCounterBytes = size_t{33} << 10;
-// Larger tables leave the L2 cache between stripes, so a shard is counted one treatment at a time.
-constexpr size_t kMaxResidentTableBytes = size_t{300} << 10;
 constexpr uint32_t kMaxCopiedStride = 128;
 // With one more shard, row counts still fit in 32 bits.
 constexpr size_t kMaxHeldRowCount = size_t{1} << 31;
-
-// Returns a bin that at least a fifth of `bins` have, or kNoFrequentBin.
-uint32_t find_frequent_bin(std::span<const uint16_t> bins) {
-  constexpr size_t kMinSampleSize = 256;
-  constexpr size_t kCandidateCount = 16;
-  if (bins.size() < kMinSampleSize) return kNoFrequentBin;
-  const auto count_small_sample = [=](uint16_t bin) { return std::ranges::count(bins.first<kMinSampleSize>(), bin); };
-  const uint16_t bin = std::ranges::max(bins.first<kCandidateCount>(), {}, count_small_sample);
-  return std::cmp_greater_equal(5 * std::ranges::count(bins, bin), bins.size()) ? bin : kNoFrequentBin;
-}
 
 }  // namespace
 
@@ -82,7 +65,8 @@ TileCounter::Scratch& TileCounter::get_thread_scratch() {
 
 TileCounter::TileCounter(std::span<const uint32_t> bin_counts, size_t max_bytes, CountCode code)
     : max_bytes_(max_bytes), code_(code), scratch_(get_thread_scratch()) {
-  for (const uint32_t bin_count : bin_counts) columns_.emplace_back(HistogramShape{1, bin_count}.get_stride());
+  for (const uint32_t bin_count : bin_counts)
+    columns_.emplace_back().stride = HistogramShape{1, bin_count}.get_stride();
   scratch_.listed_bins.clear();
   scratch_.output.clear();
 }
@@ -93,7 +77,7 @@ bool TileCounter::can_hold_shard(const RowSegments& segments) const {
                       (shard_segments_.size() + 1) * segments.get_segments().size_bytes();
   for (const Column& column : columns_) {
     size_bytes += table_count_ * column.get_table_bytes() + segments.get_listed_rows().size() * sizeof(uint16_t) +
-                  (column.counter_size == 1 ? row_count / kRowsPerOverflow * sizeof(uint32_t) : 0);
+                  (column.counter_size == 1 ? row_count / column.rows_per_overflow * sizeof(uint32_t) : 0);
   }
   return size_bytes <= max_bytes_ && row_count <= kMaxHeldRowCount;
 }
@@ -156,88 +140,15 @@ std::optional<Bytes> TileCounter::add_shard(const RowSegments& segments, bool is
     for (const size_t table_index : new_tables)
       std::fill_n(column.counters + table_index * column.get_table_bytes(), column.get_table_bytes(), 0);
     const size_t held_bin_count = scratch_.listed_bins.size();
-    count_column(segments, index, read_column);
+    column.list_offsets.push_back(held_bin_count);
+    scratch_.listed_bins.resize(held_bin_count + segments.get_listed_rows().size());
+    count_shard_column(segments, std::bind_front(std::cref(read_column), index), column,
+                       scratch_.listed_bins.data() + held_bin_count);
     if (!is_flushed) continue;
     append_histograms(column);
     scratch_.listed_bins.resize(held_bin_count);
   }
   return is_flushed ? std::optional(take_output()) : std::nullopt;
-}
-
-// Sequential loads are many times faster than the increments' own misses. A processor may drop a burst of prefetches.
-void TileCounter::load_tables(const RowSegments& segments, const Column& column, size_t treatment) const {
-  const std::span<const RowSegments::Segment> all_segments = segments.get_segments();
-  const size_t table_bytes = column.get_table_bytes();
-  for (size_t class_index = count_classes(treatment);
-       class_index < std::min<size_t>(count_classes(treatment + 1), class_count_); ++class_index) {
-    for (size_t index = class_index; index < all_segments.size(); index += class_count_) {
-      const auto [row_count, table_index] = all_segments[index];
-      if (table_index == 0 || row_count < table_bytes / kCacheLineSize) continue;
-      const volatile uint8_t* const counters = column.counters + table_index * table_bytes;
-      for (size_t offset = 0; offset < table_bytes; offset += kCacheLineSize) std::ignore = uint8_t{counters[offset]};
-    }
-  }
-}
-
-void TileCounter::count_column(const RowSegments& segments, size_t column_index, const ColumnReader& read_column) {
-  Column& column = columns_[column_index];
-  const size_t selected_count = segments.get_selection().get_selected_count();
-  std::span<const RowSegments::ListedRow> listed_rows = segments.get_listed_rows();
-  column.list_offsets.push_back(scratch_.listed_bins.size());
-  scratch_.listed_bins.resize(column.list_offsets.back() + listed_rows.size());
-  uint16_t* const listed_bins = scratch_.listed_bins.data() + column.list_offsets.back();
-  const bool has_counted_rows = listed_rows.size() < selected_count;
-  uint32_t* const overflows = scratch_.overflows.get_span(row_count_ / kRowsPerOverflow + 1).data();
-  CounterTables tables{.counters = column.counters,
-                       .stride = column.stride * column.copy_count,
-                       .copy_stride = column.copy_count > 1 ? column.stride : 0,
-                       .skipped_bin = column.skipped_bin,
-                       .overflow_end = overflows,
-                       .run = segments.get_table_runs().data()};
-  if (column.counter_size > 1) tables.counters = reinterpret_cast<uint32_t*>(column.counters);
-  size_t position = 0;
-  size_t end_position = selected_count;
-  size_t read_count = 0;
-  ColumnConsumer consumer;
-  consumer.consume_bins = [&](std::span<const uint16_t> bins) {
-    yield_to_small_jobs();
-    const size_t first_position = std::exchange(position, position + bins.size());
-    const bool is_first_chunk = std::exchange(read_count, read_count + bins.size()) < kChunkRowCount;
-    if (position > end_position) return;
-    if (has_counted_rows) {
-      if (is_first_chunk && tables.skipped_bin == kNoFrequentBin) tables.skipped_bin = find_frequent_bin(bins);
-      increment_counters(bins, tables);
-    }
-    auto row = listed_rows.begin();
-    for (; row != listed_rows.end() && row->position < position; ++row) {
-      listed_bins[row->list_index] = bins[row->position - first_position];
-    }
-    listed_rows = {row, listed_rows.end()};
-  };
-  const auto count_by_treatment = [&](const PackedRows& rows) {
-    const std::span<const TableRun> runs = segments.get_table_runs();
-    const std::span<const RowSegments::ListedRow> all_listed_rows = segments.get_listed_rows();
-    uint8_t treatment = kMixedTreatments;
-    for (const Range indices : segments.get_treatment_order()) {
-      const TableRun& first_run = runs[indices.begin];
-      const TableRun& last_run = runs[indices.end - 1];
-      if (std::exchange(treatment, first_run.treatment) != treatment) load_tables(segments, column, treatment);
-      tables.run = &first_run;
-      tables.position = position = first_run.positions.begin;
-      end_position = last_run.positions.end;
-      listed_rows = {std::ranges::lower_bound(all_listed_rows, position, {}, &RowSegments::ListedRow::position),
-                     all_listed_rows.end()};
-      rows.read_bins(segments.get_selection(), {first_run.rows.begin, last_run.rows.end}, consumer.consume_bins);
-    }
-  };
-  if (table_count_ * column.get_table_bytes() > kMaxResidentTableBytes)
-    consumer.consume_packed_rows = count_by_treatment;
-  read_column(column_index, consumer);
-  if (read_count != selected_count)
-    throw_internal("cannot count column: read {} rows, expected {}", read_count, selected_count);
-  column.overflows.insert(column.overflows.end(), overflows, tables.overflow_end);
-  column.skipped_bin = tables.skipped_bin;
-  column.increment_count += tables.increment_count;
 }
 
 void TileCounter::append_listed_segment(Column& column, size_t segment_index, CountCode code) {
@@ -278,9 +189,10 @@ void TileCounter::append_histograms(Column& column) {
   const std::vector<uint32_t> overflows = std::exchange(column.overflows, {});
   const std::span<uint32_t> overflow_bins = scratch_.overflows.get_span(overflows.size());
   std::vector<uint32_t> overflow_ends(table_count_ + 1);
-  for (const uint32_t index : overflows) ++overflow_ends[index / column.stride + 1];
+  const hwy::Divisor stride(column.stride);
+  for (const uint32_t index : overflows) ++overflow_ends[stride.Divide(index) + 1];
   std::inclusive_scan(overflow_ends.begin(), overflow_ends.end(), overflow_ends.begin());
-  for (const uint32_t index : overflows) overflow_bins[overflow_ends[index / column.stride]++] = index % column.stride;
+  for (const uint32_t index : overflows) overflow_bins[overflow_ends[stride.Divide(index)]++] = stride.Remainder(index);
 
   const CountCode code = shard_segments_.size() > 1 ? code_ : CountCode::kPacked;
   // The skipped bin's count conserves the rows whatever the other counters hold, so their sum needs its own check.
@@ -294,7 +206,7 @@ void TileCounter::append_histograms(Column& column) {
     if (table_index == 0) return append_listed_segment(column, segment_index, code);
     const std::span<uint32_t> counts = widen_table(column, table_index);
     for (uint32_t index = overflow_ends[table_index - 1]; index < overflow_ends[table_index]; ++index)
-      counts[overflow_bins[index]] += kRowsPerOverflow;
+      counts[overflow_bins[index]] += column.rows_per_overflow;
     if (has_skipped_bin) {
       const uint64_t table_sum = sum_counts(counts);
       counts[column.skipped_bin] += row_count - table_sum;
@@ -304,6 +216,8 @@ void TileCounter::append_histograms(Column& column) {
   };
   while (next_segment_index < segments_.size()) append_histogram(class_count_, scratch_.output, append_next_segment);
   column.list_offsets.clear();
+  column.rows_per_overflow = kRowsPerWrap;
+  column.has_sampled_checks = false;
   if (const uint64_t count = std::exchange(column.increment_count, 0); has_skipped_bin && counter_sum != count)
     throw_internal("cannot count column: its counters sum to {}, expected increment_count={}", counter_sum, count);
 }

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "counting/counter_increments.h"
+#include "counting/column_counter.h"
 #include "counting/row_segments.h"
 #include "counting/statistic.h"
 #include "encoding/segment_encoding.h"
@@ -26,17 +26,8 @@ class TileCounter final : public TileAccumulator {
   std::optional<Bytes> flush() override;
 
  private:
-  struct Column {
-    uint32_t stride = 0;
-    uint32_t counter_size = 1;              // In bytes.
-    uint32_t copy_count = 1;                // Of each 32-bit counter.
-    uint32_t skipped_bin = kNoFrequentBin;  // It has the rows that a table does not count.
-    uint64_t increment_count = 0;           // The sum that the counters and overflows must have.
-    uint8_t* counters = nullptr;            // By table index, then bin.
-    std::vector<uint32_t> overflows;        // The counter index of each overflow.
-    std::vector<size_t> list_offsets;       // For each shard, of its next bin in Scratch::listed_bins.
-
-    [[nodiscard]] size_t get_table_bytes() const { return size_t{stride} * copy_count * counter_size; }
+  struct Column : ColumnCounters {
+    std::vector<size_t> list_offsets;  // For each shard, of its next bin in Scratch::listed_bins.
   };
   struct Scratch;
   static Scratch& get_thread_scratch();
@@ -46,8 +37,6 @@ class TileCounter final : public TileAccumulator {
   void allocate_counters(bool is_shared);
   // Returns the tables that had no rows before.
   std::vector<uint32_t> add_row_counts(const RowSegments& segments);
-  void load_tables(const RowSegments& segments, const Column& column, size_t treatment) const;
-  void count_column(const RowSegments& segments, size_t column_index, const ColumnReader& read_column);
   void append_listed_segment(Column& column, size_t segment_index, CountCode code);
   std::span<uint32_t> widen_table(const Column& column, size_t table_index);
   void append_histograms(Column& column);

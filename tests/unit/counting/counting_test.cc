@@ -22,7 +22,9 @@ struct CountOptions {
   size_t shard_count = 1;
   size_t max_bytes = size_t{16} << 20;
   bool announces_last_shard = true;
-  double expected_row_factor = 1;  // Of the estimate that selects the tables.
+  double expected_row_factor = 1;    // Of the estimate that selects the tables.
+  size_t streamed_shard_period = 2;  // The last of every such number of shards is not passed as packed rows.
+  Range periodic_rows;               // Every eighth of them has the bin 1.
 };
 
 // Rows in random nodes of uneven size.
@@ -37,6 +39,9 @@ class PartitionedRows {
     for (uint32_t& node : row_nodes_) node = std::min(random() % node_count, random() % node_count);
   }
 
+  void unfilter_rows() {
+    for (uint8_t& class_index : classes_) class_index = class_index < class_count_ ? class_index : 0;
+  }
   void sort_by_node() { std::ranges::sort(row_nodes_); }
   void sort_by_treatment(size_t window_row_count) {
     for (size_t row = 0; row < classes_.size(); row += window_row_count) {
@@ -57,6 +62,8 @@ class PartitionedRows {
     columns_.clear();
     for (const uint32_t bin_count : bin_counts) {
       columns_.push_back(generate_bins(classes_.size(), bin_count, random_, options.frequent_percent));
+      for (size_t row = options.periodic_rows.begin; row < options.periodic_rows.end; row += 8)
+        columns_.back()[row] = 1;
     }
     const std::vector<Bytes> partials = count_shards(bin_counts, histogram_count, options);
     std::vector<ByteReader> readers(partials.begin(), partials.end());
@@ -101,8 +108,9 @@ class PartitionedRows {
       const auto read_column = [&](size_t index, const ColumnConsumer& consumer) {
         const PackedColumn column(std::span(columns_[index]).subspan(first_row, row_count), bin_counts[index]);
         // A reader may choose either form for each shard.
-        pass_packed_column(column.view, row_count, segments,
-                           shard % 2 == 0 ? consumer : ColumnConsumer{consumer.consume_bins});
+        pass_packed_column(
+            column.view, row_count, segments,
+            (shard + 1) % options.streamed_shard_period != 0 ? consumer : ColumnConsumer{consumer.consume_bins});
       };
       const bool is_last = options.announces_last_shard && shard + 1 == options.shard_count;
       if (auto partial = counter.add_shard(segments, is_last, read_column)) partials.push_back(*partial);
@@ -160,6 +168,46 @@ TEST_P(CountingTest, MatchesRowByRowCountsInTreatmentOrderAndInFileOrder) {
       for (const uint32_t frequent_percent : {0, 60})
         rows.check_counts({4097, 5},
                           {.frequent_percent = frequent_percent, .shard_count = 2, .expected_row_factor = 9});
+    }
+  }
+}
+
+// Each column has so many tables that it is counted from its packed bins.
+TEST_P(CountingTest, MatchesRowByRowCountsOfUnfilteredRowsForEveryBitWidth) {
+  for (const uint32_t node_count : {20, 1300}) {
+    PartitionedRows rows(node_count == 20 ? 100001 : 10001, 4, node_count, random_);
+    rows.unfilter_rows();
+    rows.sort_by_treatment(node_count == 20 ? 30011 : 3001);
+    const std::vector<uint32_t> bin_counts =
+        node_count == 20 ? std::vector<uint32_t>{4096, 4097, 16384, 32000, 65536}
+                         : std::vector<uint32_t>{2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 2048};
+    for (const uint32_t bin_count : bin_counts) {
+      rows.check_counts({bin_count}, {.frequent_percent = bin_count % 3 == 1 ? 35U : 0U,
+                                      .max_bytes = size_t{64} << 20,
+                                      .expected_row_factor = 10000});
+    }
+  }
+}
+
+// No sampled check falls on a periodic row, so their counters wrap: in the first shard, a later one, or none.
+TEST_P(CountingTest, MatchesRowByRowCountsWhenCountersWrapBetweenSampledChecks) {
+  constexpr size_t kShardRowCount = 128000;
+  PartitionedRows rows(3 * kShardRowCount, 4, 20, random_);
+  rows.sort_by_treatment(kShardRowCount / 2);
+  for (const bool has_filter : {true, false}) {
+    if (!has_filter) {
+      rows.unfilter_rows();
+      rows.sort_by_treatment(kShardRowCount / 2);
+    }
+    for (const Range periodic_rows :
+         {Range{0, 3 * kShardRowCount}, Range{kShardRowCount, 2 * kShardRowCount}, Range{}}) {
+      for (const size_t period : {2, 4}) {
+        rows.check_counts({4097}, {.frequent_percent = period == 2 ? 50U : 5U,
+                                   .shard_count = 3,
+                                   .expected_row_factor = 10,
+                                   .streamed_shard_period = period,
+                                   .periodic_rows = periodic_rows});
+      }
     }
   }
 }
@@ -280,11 +328,14 @@ TEST_P(CountingTest, ReturnsSeveralPartialsWhenCountsExceedMaxBytes) {
 
 TEST(AssignTablesTest, KeepsTablesWithinMaxBytes) {
   EXPECT_THAT(assign_tables(std::vector<uint64_t>{9000, 5, 1000, 8000}, 1, 64, 192), testing::ElementsAre(1, 0, 0, 2));
-  EXPECT_THAT(assign_tables(std::vector<uint64_t>{9000000, 5, 1000, 8000}, 1, 64, 1024),
-              testing::ElementsAre(1, 0, 2, 3));
+  EXPECT_THAT(assign_tables(std::vector<uint64_t>{900, 5, 50, 60}, 1, 64, 1024), testing::ElementsAre(1, 0, 2, 3));
   EXPECT_THAT(assign_tables(std::vector<uint64_t>(4, 1000), 2, 64, 1024), testing::ElementsAre(1, 3, 2, 4));
   const std::vector<uint16_t> table_indices = assign_tables(std::vector<uint64_t>(70000, 1000), 1, 64, SIZE_MAX);
   EXPECT_EQ(std::ranges::max(table_indices), 0);
+}
+
+TEST(AssignTablesTest, ListsNoSegmentIfSmallOnesAreFewAmongManyRows) {
+  EXPECT_THAT(assign_tables(std::vector<uint64_t>{9000000, 5, 0, 8000}, 1, 64, 1024), testing::ElementsAre(1, 2, 0, 3));
 }
 
 TEST_P(CountingTest, RejectsTooFewBins) {
