@@ -117,10 +117,11 @@ def test_client_uses_mutual_tls_unless_host_is_loopback_literal(job_path, tmp_pa
             Client(address, credentials=Deployment(tmp_path / "other").credentials_path, timeout=0.1).list_jobs()
 
 
-def test_both_package_definitions_have_equal_metadata_and_version_of_program():
+def test_package_definitions_have_equal_metadata_and_version_of_program_and_chart():
     root, nested = (tomllib.loads((REPOSITORY / name / "pyproject.toml").read_text()) for name in (".", "python"))
     assert root["project"] == nested["project"]
     assert read_line("--version") == "exactsplit " + root["project"]["version"]
+    assert f"\nversion: {root['project']['version']}\n" in (REPOSITORY / "charts/exactsplit/Chart.yaml").read_text()
 
 
 @pytest.mark.parametrize("requirement", ["{}", "{}/python", "git+file://{}", "git+file://{}#subdirectory=python"])
