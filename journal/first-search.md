@@ -164,3 +164,8 @@ The disk's rate is an assumption that was not tuned, and a much faster disk woul
 
 **zstd cannot reach 1.5x this way.** In one process, libzstd takes 5.0 ns a cell in both programs, half in Huffman decoding and half in sequences, which is 37% of the
 job's CPU time. The copy from the page cache adds 1.0 and binning 1.1. Reusing the context saved 1.3 ns. The later levels wait for the disk in both programs.
+
+## On 100 machines
+
+**Questions.** Where does the first search of 100 x 2.5M x 2,000 `local://` cells spend its time? Should it keep its bins in memory, on disk, or not at all?
+What do two holders gain? One machine cannot answer these: its workers share a disk, and their pages have been touched before.
