@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <ranges>
 
 #include "protocol/placement/grid_shape.h"
@@ -189,6 +190,31 @@ std::vector<const PlanCandidate*> sort_by_block_rows(std::vector<const PlanCandi
   return members;
 }
 
+// Members steal tasks only in their grid row, so those that are connected by replicas get adjacent slots. The largest
+// sets come first, so that one which has lost a member does not shift the complete ones out of their grid rows.
+void sort_by_replicas(std::vector<const PlanCandidate*>& members) {
+  std::vector<std::pair<Range, size_t>> ranges;  // With the index of their reader.
+  for (size_t index = 0; index < members.size(); ++index) {
+    for (const wire::Range& range : members[index]->reply.readable_rows().ranges())
+      ranges.emplace_back(decode_range(range), index);
+  }
+  std::ranges::sort(ranges);
+  std::vector<size_t> set_indices(members.size());  // Each is that of the set's first member.
+  std::iota(set_indices.begin(), set_indices.end(), 0);
+  uint64_t end_row = 0;
+  size_t previous_index = 0;
+  for (const auto& [range, index] : ranges) {
+    const auto [first_set, second_set] = std::minmax({set_indices[index], set_indices[previous_index]});
+    if (range.begin < end_row && first_set != second_set) std::ranges::replace(set_indices, second_set, first_set);
+    end_row = std::max(end_row, range.end);
+    previous_index = index;
+  }
+  std::map<const PlanCandidate*, std::pair<ptrdiff_t, size_t>> ranks;
+  for (size_t index = 0; index < members.size(); ++index)
+    ranks[members[index]] = {-std::ranges::count(set_indices, set_indices[index]), set_indices[index]};
+  std::ranges::stable_sort(members, {}, [&](const PlanCandidate* member) { return ranks.at(member); });
+}
+
 Grid create_grid(const PlanRequest& request, std::vector<const PlanCandidate*> members) {
   // The members of a plan by rows have the state of their own rows only.
   const Plan* previous = request.previous.get();
@@ -249,7 +275,9 @@ Grid arrange_grid(const PlanRequest& request, std::vector<const PlanCandidate*> 
   const Plan* previous = request.previous.get();
   const size_t slot_count = previous != nullptr ? previous->get_content().slots_size() : 0;
   if (previous == nullptr || members.size() > slot_count || 2 * members.size() <= slot_count) {
-    return create_grid(request, std::move(members));
+    Grid grid = create_grid(request, std::move(members));
+    if (grid.width == 1 && grid.slots.size() > request.radix) sort_by_replicas(grid.slots);
+    return grid;
   }
   Grid grid{.slots = std::vector<const PlanCandidate*>(slot_count),
             .width = previous->get_row_groups().get_width(),

@@ -29,12 +29,12 @@ HttpResponse poll_replication(Replicator& replicator, ApiContext& context, const
 
 }  // namespace
 
-std::unique_ptr<Replicator> add_replication_routes(HttpServer& server, ApiContext& context) {
+std::unique_ptr<Replicator> add_replication_routes(HttpServer& server, ApiContext& context, uint32_t reduction_radix) {
   const auto create_memory = [&context] { return create_file_list_memory(context); };
   add_holder_routes(server, context.peer_client, context.options.storage, create_memory);
   auto replicator = std::make_unique<Replicator>(
       InspectionPool(context.services.worker_directory, context.peer_client), context.services.inventory_service,
-      std::bind_front(build_requested_inventory, std::ref(context)), create_memory);
+      std::bind_front(build_requested_inventory, std::ref(context)), create_memory, reduction_radix);
   server.add_route(
       {"POST", "/v1/replications", bind_handler(context, std::bind_front(poll_replication, std::ref(*replicator)))});
   return replicator;

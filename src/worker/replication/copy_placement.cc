@@ -4,6 +4,7 @@
 #include <map>
 #include <numeric>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 namespace exactsplit {
@@ -13,11 +14,28 @@ namespace {
 constexpr uint64_t kSharedByteWeight = 2;
 // So that small and empty files are spread too.
 constexpr uint64_t kOverheadBytesPerFile = 4096;
+// A directory with this multiple of the mean bytes gets no preference for its copy set.
+constexpr double kMaxSetImbalance = 1.25;
+
+// Returns the copy set of each directory. Only the last set is incomplete, as the last row of a grid is. Adjacent
+// workers often restart together, so they are dealt to different sets.
+std::vector<size_t> assign_copy_sets(size_t directory_count, size_t set_size) {
+  std::vector<size_t> set_indices;
+  for (size_t offset = 0; offset < std::min(set_size, directory_count); ++offset) {
+    for (size_t index = 0; index <= (directory_count - 1 - offset) / set_size; ++index) set_indices.push_back(index);
+  }
+  return set_indices;
+}
 
 class CopyPlacer {
  public:
-  explicit CopyPlacer(const std::vector<PlacementDirectory>& directories)
-      : directories_(directories), total_bytes_(directories.size()), shared_bytes_(directories.size()) {
+  // `mean_bytes` is what a directory will have.
+  CopyPlacer(const std::vector<PlacementDirectory>& directories, size_t set_size, double mean_bytes)
+      : directories_(directories),
+        set_indices_(assign_copy_sets(directories.size(), set_size)),
+        max_preferred_bytes_(set_size < directories.size() ? static_cast<uint64_t>(kMaxSetImbalance * mean_bytes) : 0),
+        total_bytes_(directories.size()),
+        shared_bytes_(directories.size()) {
     for (const PlacementDirectory& directory : directories)
       free_bytes_by_volume_[directory.volume_index] = directory.free_bytes;
   }
@@ -40,12 +58,15 @@ class CopyPlacer {
         costs[index] += kSharedByteWeight * size_bytes;
     }
     std::optional<size_t> target_index;
-    std::pair<ptrdiff_t, uint64_t> least_rank;
+    std::tuple<ptrdiff_t, bool, uint64_t> least_rank;
     for (size_t index = 0; index < directories_.size(); ++index) {
       const auto is_on_same_machine = [&](size_t holder_index) {
         return directories_[holder_index].machine_index == directories_[index].machine_index;
       };
-      const std::pair rank(std::ranges::count_if(file.holder_indices, is_on_same_machine), costs[index]);
+      const auto is_in_same_set = [&](size_t holder_index) { return set_indices_[holder_index] == set_indices_[index]; };
+      const bool is_preferred =
+          total_bytes_[index] < max_preferred_bytes_ && std::ranges::any_of(file.holder_indices, is_in_same_set);
+      const std::tuple rank(std::ranges::count_if(file.holder_indices, is_on_same_machine), !is_preferred, costs[index]);
       if ((target_index && rank >= least_rank) || !can_receive_file(index, file)) continue;
       target_index = index;
       least_rank = rank;
@@ -64,6 +85,8 @@ class CopyPlacer {
   }
 
   const std::vector<PlacementDirectory>& directories_;
+  const std::vector<size_t> set_indices_;
+  const uint64_t max_preferred_bytes_;
   std::vector<uint64_t> total_bytes_;
   std::vector<std::map<size_t, uint64_t>> shared_bytes_;  // For each pair of directories.
   std::map<size_t, uint64_t> free_bytes_by_volume_;
@@ -72,8 +95,12 @@ class CopyPlacer {
 }  // namespace
 
 std::vector<std::vector<size_t>> place_copies(const std::vector<PlacementDirectory>& directories,
-                                              const std::vector<PlacementFile>& files, size_t copy_count) {
-  CopyPlacer placer(directories);
+                                              const std::vector<PlacementFile>& files, size_t copy_count, size_t set_size) {
+  double total_bytes = 0;
+  for (const PlacementFile& file : files)
+    total_bytes += (file.size_bytes + kOverheadBytesPerFile) * std::max(copy_count, file.holder_indices.size());
+  const auto writable_count = std::ranges::count_if(directories, &PlacementDirectory::is_writable);
+  CopyPlacer placer(directories, set_size, total_bytes / std::max<ptrdiff_t>(1, writable_count));
   std::vector<PlacementFile> placed_files = files;
   // The holders take turns, so that none is left with the last few targets.
   std::vector<size_t> file_counts(directories.size());

@@ -22,9 +22,11 @@ struct PlacementFile {
 };
 
 // Returns for each file the directories that raise its holders to `copy_count`, or fewer if too few have room. Prefers
-// machines that lack the file, and then directories that have few bytes, and share few with the file's holders. So the
-// load of a lost holder spreads over many others. Deterministic. Takes O(copies x directories) time.
+// machines that lack the file, then a holder's copy set, and then directories that have few bytes, and share few with
+// the file's holders. So the load of a lost or slow holder spreads over its set, which has `set_size` directories with
+// distant indices. Deterministic. Takes O(copies x directories) time.
 std::vector<std::vector<size_t>> place_copies(const std::vector<PlacementDirectory>& directories,
-                                              const std::vector<PlacementFile>& files, size_t copy_count);
+                                              const std::vector<PlacementFile>& files, size_t copy_count,
+ size_t set_size = SIZE_MAX);
 
 }  // namespace exactsplit

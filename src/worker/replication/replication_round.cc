@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/core/topology.h"
 #include "common/canonical_json.h"
 #include "common/hash.h"
 #include "common/io_task_runner.h"
@@ -106,7 +107,7 @@ void ReplicationRound::throw_too_few_holders(size_t file_index, size_t copy_coun
       workers_.size(), copy_count, fmt::join(reasons, ""));
 }
 
-size_t ReplicationRound::plan_copies(size_t copy_count) {
+size_t ReplicationRound::plan_copies(size_t copy_count, uint32_t reduction_radix) {
   for (size_t begin = 0; begin < files_.size(); begin += kMaxSurveyFileCount) {
     const size_t end = std::min(files_.size(), begin + kMaxSurveyFileCount);
     const auto request = InspectionPool::encode_request(SurveyRequest{{files_.data() + begin, files_.data() + end}});
@@ -127,7 +128,8 @@ size_t ReplicationRound::plan_copies(size_t copy_count) {
       throw_refused("cannot replicate {}: it has no intact copy: {}", quote_text(uri), entry->second);
     throw_unavailable("cannot replicate {}: no reachable worker can read its listed version", quote_text(uri));
   }
-  targets_ = place_copies(directories_, placements_, copy_count);
+  // Members steal tasks only in their grid row, so a copy set is as large as one.
+  targets_ = place_copies(directories_, placements_, copy_count, compute_side_length(reduction_radix, workers_.size()));
   size_t missing_count = 0;
   uint64_t missing_bytes = 0;
   for (size_t index = 0; index < files_.size(); ++index) {

@@ -37,7 +37,7 @@ class ReplicationRound {
 
   // Returns the number of missing copies. Throws kRefused if the workers cannot hold `copy_count` of each file, and
   // kUnavailable if a file has no reachable holder.
-  size_t plan_copies(size_t copy_count);
+  size_t plan_copies(size_t copy_count, uint32_t reduction_radix);
 
   // Returns the content digest of each file.
   [[nodiscard]] const std::vector<std::string>& get_digests() const { return digests_; }

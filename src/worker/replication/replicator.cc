@@ -41,11 +41,12 @@ struct Replicator::Replication {
 };
 
 Replicator::Replicator(InspectionPool pool, InventoryService& inventory_service, InventoryBuilder build_inventory,
-                       FileListMemoryFactory create_memory)
+                       FileListMemoryFactory create_memory, uint32_t reduction_radix)
     : pool_(std::move(pool)),
       inventory_service_(inventory_service),
       build_inventory_(std::move(build_inventory)),
-      create_memory_(std::move(create_memory)) {}
+      create_memory_(std::move(create_memory)),
+ reduction_radix_(reduction_radix) {}
 
 Replicator::~Replicator() {
   for (const auto& [key, replication] : replications_) replication->state.deadline = Clock::time_point::min();
@@ -65,7 +66,7 @@ nlohmann::json Replicator::run_replication(const nlohmann::json& job_document, u
       if (is_local_uri(file.uri)) files.push_back({file.uri, file.version, file.size_bytes});
     }
     ReplicationRound round(pool_, files, state);
-    const size_t missing_count = round.plan_copies(copy_count);
+    const size_t missing_count = round.plan_copies(copy_count, reduction_radix_);
     if (missing_count == 0) {
       const Inventory result = pin_contents(*inventory, round.get_digests(), parse_job(job_document).input);
       inventory_service_.store_inventory(result);

@@ -24,7 +24,7 @@ class Replicator {
 
   // `inventory_service` must outlive the object, whose destructor stops the replications.
   Replicator(InspectionPool pool, InventoryService& inventory_service, InventoryBuilder build_inventory,
-             FileListMemoryFactory create_memory);
+             FileListMemoryFactory create_memory, uint32_t reduction_radix);
   ~Replicator();
 
   // Starts the replication unless it runs, waits up to `wait_time` for its end, and returns the Replication of
@@ -45,6 +45,7 @@ class Replicator {
   InventoryService& inventory_service_;
   const InventoryBuilder build_inventory_;
   const FileListMemoryFactory create_memory_;
+  const uint32_t reduction_radix_;
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Replication>> replications_;  // By a digest of the job and the copy count.
 };

@@ -60,6 +60,26 @@ PlanRequest create_local_request(bool moves_blocks) {
   return request;
 }
 
+TEST(PlacementTest, PutsHoldersOfTheSameFilesInOneGridRow) {
+  constexpr uint64_t kWorkerCount = 100;
+  constexpr uint64_t kSetCount = 10;
+  PlanRequest request = create_request(kWorkerCount, kWorkerCount * kStripeRows, 2000);
+  request.job.set_has_local_input(true);
+  for (uint64_t index = 0; index < kWorkerCount; ++index) {
+    RangeSet rows;
+    for (const uint64_t file : {index, (index + kSetCount) % kWorkerCount})
+      rows.insert(Range{file * kStripeRows, (file + 1) * kStripeRows});
+    *request.candidates[index].reply.mutable_readable_rows() = encode_range_set(rows);
+  }
+  request.candidates.erase(request.candidates.begin());  // Its set must not displace the complete ones.
+  const PlanPointer plan = build_plan(request).plan;
+  ASSERT_EQ(plan->get_member_count(), kWorkerCount - 1);
+  for (const Slot slot : plan->get_topology().get_members()) {
+    for (const Slot other : plan->get_topology().list_grid_row(slot))
+      EXPECT_EQ(plan->get_identity(other).incarnation % kSetCount, plan->get_identity(slot).incarnation % kSetCount);
+  }
+}
+
 // Gives worker i the blocks of the column groups i, i + 10, ... below `group_count`.
 void report_blocks(PlanRequest& request, size_t group_count) {
   for (size_t index = 0; index < 10; ++index) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 
 namespace exactsplit {
 namespace {
@@ -39,6 +40,32 @@ TEST(CopyPlacementTest, BalancesBytesAndSpreadsEachHoldersCopies) {
     EXPECT_LE(std::ranges::max(totals), std::ranges::min(totals) * 115 / 100);
     EXPECT_LE(std::ranges::max(pair_counts), 5);  // The mean is 4.
   }
+}
+
+TEST(CopyPlacementTest, SpreadsCopiesOverASetOfDistantDirectories) {
+  constexpr size_t kDirectoryCount = 100;
+  constexpr size_t kFilesPerHolder = 5;
+  constexpr size_t kSetSize = 10;
+  std::vector<PlacementFile> files(kDirectoryCount * kFilesPerHolder);
+  for (size_t index = 0; index < files.size(); ++index) files[index] = {1'000'000 + index * 7 % 100, {index / kFilesPerHolder}};
+  const Targets targets = place_copies(create_directories(kDirectoryCount), files, 2, kSetSize);
+  std::vector<std::set<size_t>> targets_by_holder(kDirectoryCount);
+  std::vector<size_t> copy_counts(kDirectoryCount);
+  for (size_t index = 0; index < files.size(); ++index) {
+    const size_t holder = files[index].holder_indices[0];
+    ASSERT_EQ(targets[index].at(0) % kSetSize, holder % kSetSize);
+    targets_by_holder[holder].insert(targets[index][0]);
+    ++copy_counts[targets[index][0]];
+  }
+  for (const std::set<size_t>& holder_targets : targets_by_holder) EXPECT_GE(holder_targets.size(), kFilesPerHolder - 1);
+  EXPECT_LE(std::ranges::max(copy_counts), kFilesPerHolder + 1);
+}
+
+TEST(CopyPlacementTest, LeavesTheSetOfAHolderWithAllFiles) {
+  std::set<size_t> used_directories;
+  for (const auto& targets : place_copies(create_directories(41), std::vector<PlacementFile>(400, {1000, {0}}), 2, 7))
+    used_directories.insert(targets.at(0));
+  EXPECT_EQ(used_directories.size(), 40);
 }
 
 TEST(CopyPlacementTest, UsesSameMachineOnlyIfNoOtherIsLeft) {
