@@ -66,7 +66,8 @@ struct JobBlocks::Implementation {
     return worker_store != nullptr && worker_store->get_shared_scans().is_shared(scan_id);
   }
 
-  void write_block(const BlockKey& key, const SharedBuffer& content) {
+  // Returns whether the block is new in the store.
+  bool write_block(const BlockKey& key, const SharedBuffer& content) {
     const Clock::time_point now = Clock::now();
     const Clock::duration remaining_wait =
         kInitialWriteWait + (now - start_time) / kWriteWaitDivisor - Clock::duration(waited_ticks);
@@ -74,6 +75,7 @@ struct JobBlocks::Implementation {
     const BlockInsertion insertion = store->insert_block(usage, key, content, label, timeout);
     waited_ticks += insertion.wait_time.count();
     if (insertion.is_new) written_bytes += content->size();
+    return insertion.is_new;
   }
 
   // Filling the memory costs page faults. A preparation pays for them, or else the first search would take twice as
@@ -230,7 +232,7 @@ SharedBuffer JobBlocks::insert_block(const BlockKey& key, Buffer content, BlockM
   SharedBuffer kept;
   if (job.is_persistent()) {
     kept = job.keep_block(key, std::make_shared<Buffer>(std::move(content)), memory);
-    job.write_block(key, kept);
+    if (!job.write_block(key, kept) && memory == BlockMemory::kBypass) job.keep_block(key, kept, BlockMemory::kKeep);
   } else {
     // A shared scan displaces blocks from memory without spilling them.
     const SpillPolicy spill_policy = is_shared ? SpillPolicy::kAlways : SpillPolicy::kAllowed;

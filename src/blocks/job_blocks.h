@@ -38,7 +38,8 @@ struct BlockCounters {
   uint64_t written_bytes = 0;  // To the store.
 };
 
-// Whether a block that passes through a call also stays in the memory cache, if that has room.
+// Whether a block that passes through a call also stays in the memory cache, if that has room. A new block that the
+// store does not take stays there anyway.
 enum class BlockMemory : uint8_t { kKeep, kBypass };
 
 // One running job's access to this worker's blocks: in the memory cache, and in the BlockStore on disk, which survives

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <chrono>
 #include <deque>
 #include <optional>
 #include <utility>
@@ -12,24 +11,14 @@
 #include "input/dataset.h"
 #include "model/job.h"
 #include "shard/coarse_column.h"
+#include "shard/column_reader.h"
 #include "shard/input_binner.h"
 #include "shard/row_strata.h"
 
 namespace exactsplit {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 constexpr double kMaxTrackedCacheShare = 4;
-
-// Calls `function`, and adds its duration to `total_time`.
-template <typename Function>
-auto call_and_time(Clock::duration& total_time, Function function) {
-  const Clock::time_point start_time = Clock::now();
-  auto result = function();
-  total_time += Clock::now() - start_time;
-  return result;
-}
 
 uint64_t choose_binner_cache_bytes(const JobContext& context) {
   constexpr uint64_t kBytesPerThread = uint64_t{4} << 20;  // For the columns of its tile.
@@ -74,10 +63,6 @@ std::string create_state_prefix(std::span<const RowRange> sample) {
                      compute_checksum({reinterpret_cast<const char*>(sample.data()), sample.size_bytes()}));
 }
 
-RowRange join_rows(const ShardPieces& shard, Range indices) {
-  return {shard.pieces[indices.begin].rows.begin, shard.pieces[indices.end - 1].rows.end};
-}
-
 }  // namespace
 
 // Many bins cost new pages or disk traffic, which pays only if reading the input again would move a comparable number
@@ -94,6 +79,7 @@ BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
       state_prefix_(create_state_prefix(sample_)),
       is_caching_cheaper_(sample_.empty() && is_caching_cheaper(context)),
       may_bypass_disk_(is_caching_cheaper_ && may_be_disk_bound(context)),
+      has_few_bins_(has_few_bins(context)),
       fits_in_memory_(estimate_cache_share(context) <= 1),
       tracks_resident_blocks_(is_caching_cheaper_ && estimate_cache_share(context) <= kMaxTrackedCacheShare &&
                               !is_small_input(context) && !is_preparation(context)),
@@ -186,34 +172,33 @@ const BlockColumn& BinSource::describe_column(const ManifestColumn& column) cons
 // Bins that exceed the memory are kept for later jobs only once a second job shows that the rows are searched again.
 bool BinSource::should_keep_block(const Piece& piece, const BlockColumn& column, Reuse reuse) const {
   if (blocks_.is_shared() && is_caching_cheaper(context_)) return true;
-  return is_caching_cheaper_ && (reuse == Reuse::kExpected || fits_in_memory_ || blocks_.record_search(piece)) &&
+  return is_caching_cheaper_ && (reuse != Reuse::kUnlikely || fits_in_memory_ || blocks_.record_search(piece)) &&
          blocks_.can_keep_block(piece, column);
 }
 
-bool BinSource::should_bypass_disk(const ShardPieces& shard, const BlockColumn& column) const {
-  if (!shard.was_read || !may_bypass_disk_ || blocks_.is_shared()) return false;
-  return bypass_.should_bypass(
-      shard.shard, column.column->name, [&] { return blocks_.needs_disk(shard.pieces.back(), column); },
-      [&] { return is_input_cached(shard.shard, *column.column); });
-}
-
-bool BinSource::record_input_read(RowRange shard, const ManifestColumn& column, DiskBypass::Seconds time) const {
-  if (!may_bypass_disk_ || blocks_.is_shared()) return false;
-  return bypass_.record_input_read(
-      shard, column.name, time,
-      [&] { return context_.blocks->would_spill_block(get_bin_column_size(shard.size(), column.get_bin_count())); },
-      [&] { return is_input_cached(shard, column); });
-}
-
-bool BinSource::is_input_cached(RowRange shard, const ManifestColumn& column) const {
-  return !context_.dataset->is_remote() && !context_.dataset->needs_fetch({{column.name, shard}});
+DiskBypass::ColumnAccess BinSource::start_disk_access(const ShardPieces& shard, const BlockColumn& column) const {
+  if (!may_bypass_disk_ || blocks_.is_shared()) return {};
+  const ManifestColumn& manifest_column = *column.column;
+  const auto would_spill = [&] {
+    return context_.blocks->would_spill_block(get_bin_column_size(shard.shard.size(), manifest_column.get_bin_count()));
+  };
+  const auto is_input_cached = [&] {
+    return !context_.dataset->is_remote() && !context_.dataset->needs_fetch({{manifest_column.name, shard.shard}});
+  };
+  return {bypass_,
+          shard.shard,
+          manifest_column.name,
+          shard.was_read,
+          {.uses_disk = [&] { return blocks_.needs_disk(shard.pieces.back(), column); },
+           .would_spill = would_spill,
+           .is_input_cached = is_input_cached}};
 }
 
 std::vector<Range> BinSource::list_missing_runs(const ShardPieces& shard, const PieceFilter& is_missing) {
   std::vector<Range> runs;
   for (size_t index = 0; index < shard.pieces.size(); ++index) {
     if (!is_missing(shard.pieces[index])) continue;
-    if (runs.empty() || join_rows(shard, runs.back()).end != shard.pieces[index].rows.begin)
+    if (runs.empty() || shard.join_rows(runs.back()).end != shard.pieces[index].rows.begin)
       runs.push_back({index, index});
     ++runs.back().end;
   }
@@ -251,13 +236,14 @@ void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& colum
     };
   }
 
-  const RowRange rows = join_rows(shard, read.indices);
+  const RowRange rows = shard.join_rows(read.indices);
   RangeSet unverified_offsets;
   const RowPredicate is_ignored =
       ignore_filtered_rows(context_, shard.shard, rows,
                            {.ignored_offsets = &unverified_offsets, .skips_row_groups = !is_preparation(context_)});
   InputBinner input(cache_, std::move(targets));
-  const Clock::time_point start_time = Clock::now();
+  const bool is_timed = rows == shard.shard && read.disk_access != nullptr;
+  if (is_timed) read.disk_access->start_input_read();
   if (read.values != nullptr) {
     input.add_numbers(*read.values, NumericBinner(column.edges));
     if (is_ignored) unverified_offsets.insert(Range{0, rows.size()});
@@ -267,7 +253,7 @@ void BinSource::read_input(const ShardPieces& shard, const ManifestColumn& colum
     input.read_categories(context_, column, rows, is_ignored);
   }
 
-  if (rows == shard.shard && read.record_time) read.record_time(Clock::now() - start_time);
+  if (is_timed) read.disk_access->finish_input_read();
   if (rows == shard.shard) shard.was_read = true;
 
   // Only now has the read checked the files' versions.
@@ -292,85 +278,12 @@ BinSource::BlockConsumer BinSource::create_inserter(const BlockColumn& column) c
   };
 }
 
-PieceBlock BinSource::adopt_block(const Piece& piece, const BlockColumn& column, const RowOrder* order, Buffer content,
-                                  bool is_complete, bool is_kept) const {
-  SharedBuffer shared_content;
-  if (is_kept) blocks_.insert_order(piece, order);
-  if (is_kept && is_complete) {
-    shared_content = blocks_.insert_block(piece, column, std::move(content), is_complete);
-  } else {
-    // The key of an incomplete block may meanwhile have that of a job with another filter.
-    if (is_kept)
-      blocks_.insert_block(piece, column, copy_to_buffer(cache_, {content.get_span<char>().data(), content.size()}),
-                           is_complete);
-    shared_content = std::make_shared<Buffer>(std::move(content));
-  }
-  return {Block(std::move(shared_content), piece.rows.size(), column.column->get_bin_count()), piece.rows,
-          RangeSet({0, piece.rows.size()})};
-}
-
 void BinSource::read_column(RowRange shard, const ManifestColumn& column, Reuse reuse, const BinOutput& output) const {
-  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
   const BlockColumn& stored = describe_column(column);
-  const auto coarsen_output = [&]() -> BinOutput {
-    return {output.selection, coarsen_bins(*stored.column, output.consume),
-            coarsen_bins(*stored.column, output.observe)};
-  };
   // Binning by coarse edges is faster, but yields no block for the other jobs.
   if (stored.column != &column && blocks_.is_shared())
-    return read_column(shard, *stored.column, reuse, coarsen_output());
-  bool is_bypassed = should_bypass_disk(*pieces, stored);
-  const auto is_kept = [&](const Piece& piece) {
-    return !is_bypassed && stored.column == &column && should_keep_block(piece, stored, reuse);
-  };
-  Clock::duration block_time{};
-
-  std::optional<BinOutput> coarse_output;
-  BlockCollector collector(output, /*may_collect=*/stored.column == &column);
-  const auto pass_block = [&](const Piece& piece, const PieceBlock& found) {
-    if (collector.try_add_block(found)) return;
-    collector.stop_collecting();
-    if (stored.column != &column && !coarse_output) coarse_output = coarsen_output();
-    (coarse_output ? *coarse_output : output).pass_block(found, piece.first_position, piece.rows.size());
-  };
-  // A consumer of packed rows gains more than packing costs, unless it needs few of them.
-  const bool packs_input = output.consume_packed_rows && stored.column == &column &&
-                           (output.observe || output.selection->get_selected_count() >= count_rows(shard) / 2);
-  InputRead read{.needs_block = [&](const Piece& piece) { return packs_input || is_kept(piece); },
-                 .consume_block =
-                     [&](const Piece& piece, const RowOrder* order, Buffer content, bool is_complete) {
-                       const PieceBlock block = call_and_time(block_time, [&] {
-                         return adopt_block(piece, stored, order, std::move(content), is_complete,
-                                            packs_input ? is_kept(piece) : !is_bypassed);
-                       });
-                       if (packs_input) pass_block(piece, block);
-                     }};
-  if (!is_bypassed)
-    read.record_time = [&](DiskBypass::Seconds time) { is_bypassed = record_input_read(shard, column, time); };
-  while (read.indices.end < pieces->pieces.size()) {
-    read.indices = {read.indices.end, read.indices.end + 1};
-    const Piece& piece = pieces->pieces[read.indices.begin];
-    std::optional<PieceBlock> found =
-        is_bypassed ? std::nullopt
-                    : call_and_time(block_time, [&] { return blocks_.find_block(shard, piece, stored); });
-    const std::shared_ptr<void> claim = found ? nullptr : blocks_.claim_construction(piece, stored);
-    if (claim) found = blocks_.find_block(shard, piece, stored);
-    if (found) {
-      pass_block(piece, *found);
-      continue;
-    }
-    // The read has the rows that list_reads has announced.
-    const auto extends_read = [&](const Piece& next) {
-      return next.rows.begin == join_rows(*pieces, read.indices).end &&
-             (is_bypassed || !blocks_.may_find_block(next, stored));
-    };
-    while (read.indices.end < pieces->pieces.size() && extends_read(pieces->pieces[read.indices.end]))
-      ++read.indices.end;
-    if (!packs_input) collector.stop_collecting();
-    read_input(*pieces, column, read, packs_input ? BinOutput() : output);
-  }
-  collector.finish_column();
-  bypass_.finish_read(shard, column.name, block_time);
+    return read_column(shard, *stored.column, reuse, coarsen_output(*stored.column, output));
+  ColumnReader(*this, shard, column, stored, reuse, output).read_pieces();
 }
 
 BinColumn BinSource::get_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const {
@@ -462,7 +375,7 @@ ColumnReads BinSource::list_reads(RowRange shard, ColumnSpan columns) const {
     const BlockColumn& stored = describe_column(*column);
     for (const Range run :
          list_missing_runs(*pieces, [&](const Piece& piece) { return !blocks_.may_find_block(piece, stored); }))
-      reads.push_back({column->name, join_rows(*pieces, run)});
+      reads.push_back({column->name, pieces->join_rows(run)});
   }
   return reads;
 }
@@ -470,7 +383,7 @@ ColumnReads BinSource::list_reads(RowRange shard, ColumnSpan columns) const {
 void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) const {
   const BlockColumn& stored = describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
-  if (should_bypass_disk(*pieces, stored)) return;
+  if (start_disk_access(*pieces, stored).is_bypassed()) return;
   for (const Piece& piece : pieces->pieces) blocks_.prefetch_block(piece, stored);
   context_.blocks->start_prefetches();
 }

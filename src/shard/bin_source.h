@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -33,8 +34,8 @@ struct BinColumn {
   BinColumnView view;
 };
 
-// Whether this job will probably read the bins again.
-enum class Reuse : uint8_t { kExpected, kUnlikely };
+// Whether this job will read the bins again: in several passes, perhaps in one, or probably not.
+enum class Reuse : uint8_t { kExpected, kPossible, kUnlikely };
 
 // Returns whether caching the job's bins costs less than reading the input again.
 bool is_caching_cheaper(const JobContext& context);
@@ -59,7 +60,7 @@ class BinSource {
 
   // True if workers with enough room cache the bins. Equal on all members.
   [[nodiscard]] bool caches_bins(Reuse reuse) const {
-    return is_caching_cheaper_ && (reuse == Reuse::kExpected || fits_in_memory_);
+    return is_caching_cheaper_ && (reuse != Reuse::kUnlikely || fits_in_memory_);
   }
 
   // Returns the rows that `shard` stands for.
@@ -137,17 +138,13 @@ class BinSource {
                     const BlockConsumer& consume_block) const;
 
  private:
+  class ColumnReader;
+
   // `row_values` has one element for each row of `shard`, in file order.
   [[nodiscard]] std::vector<uint8_t> order_shard_rows(RowRange shard, std::span<const uint8_t> row_values) const;
   [[nodiscard]] bool contains_blocks(const ShardPieces& shard, const BlockColumn& column) const;
   [[nodiscard]] bool should_keep_block(const Piece& piece, const BlockColumn& column, Reuse reuse) const;
-  [[nodiscard]] bool should_bypass_disk(const ShardPieces& shard, const BlockColumn& column) const;
-  // Returns whether the blocks that took `time` to build are to be discarded.
-  [[nodiscard]] bool record_input_read(RowRange shard, const ManifestColumn& column, DiskBypass::Seconds time) const;
-  [[nodiscard]] bool is_input_cached(RowRange shard, const ManifestColumn& column) const;
-  // Returns the block of `piece` with `content`, and keeps it if `is_kept`.
-  [[nodiscard]] PieceBlock adopt_block(const Piece& piece, const BlockColumn& column, const RowOrder* order,
-                                       Buffer content, bool is_complete, bool is_kept) const;
+  [[nodiscard]] DiskBypass::ColumnAccess start_disk_access(const ShardPieces& shard, const BlockColumn& column) const;
   [[nodiscard]] BlockConsumer create_inserter(const BlockColumn& column) const;
   // Returns ranges of the indices of adjacent pieces for which `is_missing` holds.
   [[nodiscard]] static std::vector<Range> list_missing_runs(const ShardPieces& shard, const PieceFilter& is_missing);
@@ -159,8 +156,8 @@ class BinSource {
     PieceFilter needs_block;
     BlockConsumer consume_block;
     const NumericBatch* values = nullptr;
-    // Takes the time of a read of the whole shard, before any block is consumed. May be empty.
-    std::function<void(DiskBypass::Seconds)> record_time;
+    // Times the read if it has the whole shard, before any block is consumed. May be null.
+    DiskBypass::ColumnAccess* disk_access = nullptr;
   };
   void read_input(const ShardPieces& shard, const ManifestColumn& column, const InputRead& read,
                   const BinOutput& output) const;
@@ -173,6 +170,7 @@ class BinSource {
   std::map<const ManifestColumn*, const ManifestColumn*> fine_columns_;
   bool is_caching_cheaper_;
   bool may_bypass_disk_;
+  bool has_few_bins_;
   bool fits_in_memory_;
   bool tracks_resident_blocks_;
   PieceOrders orders_;
@@ -181,6 +179,7 @@ class BinSource {
   mutable std::unordered_map<const ManifestColumn*, BlockColumn> descriptions_;
   mutable BinnerCache binners_;
   mutable DiskBypass bypass_;
+  mutable std::atomic<bool> has_streamed_blocks_ = false;  // It has inserted some with BlockMemory::kBypass.
 };
 
 }  // namespace exactsplit

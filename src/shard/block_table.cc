@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "blocks/job_blocks.h"
 #include "common/hash.h"
 #include "input/dataset.h"
 #include "model/job.h"
@@ -85,9 +84,9 @@ bool BlockTable::contains_content(const BlockKey& key) const {
          (!is_preparation(context_) && context_.cache->contains_entry(get_memory_key(key)));
 }
 
-SharedBuffer BlockTable::find_content(const BlockKey& key) const {
+SharedBuffer BlockTable::find_content(const BlockKey& key, BlockMemory memory) const {
   SharedBuffer content = find_import(key);
-  if (!content) content = context_.blocks->find_block(key);
+  if (!content) content = context_.blocks->find_block(key, memory);
   return content || is_preparation(context_) ? content : context_.cache->find_buffer(get_memory_key(key));
 }
 
@@ -110,12 +109,12 @@ std::optional<RowRange> BlockTable::find_block_rows(const Piece& piece, const Bl
 }
 
 std::optional<PieceBlock> BlockTable::load_block(const Piece& piece, RowRange rows, const BlockColumn& column,
-                                                 bool is_complete) const {
+                                                 bool is_complete, BlockMemory memory) const {
   SharedBuffer content = find_resident_block(column, rows, is_complete);
   if (content) {
     context_.blocks->record_read(content->size());
   } else {
-    content = find_content(get_key(piece, rows, column, is_complete));
+    content = find_content(get_key(piece, rows, column, is_complete), memory);
     if (!content) return std::nullopt;
     set_resident_block(column, rows, is_complete, content);
   }
@@ -166,11 +165,12 @@ bool BlockTable::may_find_block(const Piece& piece, const BlockColumn& column) c
   return find_block_rows(piece, column, /*is_complete=*/true) || find_block_rows(piece, column, /*is_complete=*/false);
 }
 
-std::optional<PieceBlock> BlockTable::find_block(RowRange shard, const Piece& piece, const BlockColumn& column) const {
+std::optional<PieceBlock> BlockTable::find_block(RowRange shard, const Piece& piece, const BlockColumn& column,
+                                                 BlockMemory memory) const {
   for (const bool is_complete : {true, false}) {
     for (const RowRange rows : piece.block_rows) {
       if (!is_complete && context_.job->settings.filter.empty()) break;
-      std::optional<PieceBlock> found = load_block(piece, rows, column, is_complete);
+      std::optional<PieceBlock> found = load_block(piece, rows, column, is_complete, memory);
       if (found && (is_complete || has_counted_bins(shard, piece, *found))) return found;
     }
   }
@@ -210,15 +210,15 @@ bool BlockTable::can_keep_block(const Piece& piece, const BlockColumn& column) c
   return is_small_ ? context_.cache->can_keep_in_memory(size_bytes) : context_.blocks->can_keep_block(size_bytes);
 }
 
-SharedBuffer BlockTable::insert_block(const Piece& piece, const BlockColumn& column, Buffer content,
-                                      bool is_complete) const {
+SharedBuffer BlockTable::insert_block(const Piece& piece, const BlockColumn& column, Buffer content, bool is_complete,
+                                      BlockMemory memory) const {
   // The new block replaces one that lacks rows which this job counts.
   if (const BlockKey key = get_key(piece, piece.rows, column, /*is_complete=*/false); contains_content(key))
     erase_content(key);
   const BlockKey key = get_key(piece, piece.rows, column, is_complete);
   SharedBuffer kept = is_small_
                           ? context_.cache->insert_buffer(get_memory_key(key), std::move(content), SpillPolicy::kNever)
-                          : context_.blocks->insert_block(key, std::move(content));
+                          : context_.blocks->insert_block(key, std::move(content), memory);
   // On other workers the next pass looks the block up, which repeats a write that was omitted.
   if (context_.blocks->is_worker_temporary()) set_resident_block(column, piece.rows, is_complete, kept);
   return kept;

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "blocks/block_key.h"
+#include "blocks/job_blocks.h"
 #include "model/manifest.h"
 #include "shard/block.h"
 #include "shard/piece_orders.h"
@@ -44,8 +44,8 @@ class BlockTable {
   // Returns whether it may succeed with them. Performs no I/O.
   [[nodiscard]] bool may_find_block(const Piece& piece, const BlockColumn& column) const;
   // Returns a block that has the bins of all counted rows of `piece`. Throws as get_row_classes does.
-  [[nodiscard]] std::optional<PieceBlock> find_block(RowRange shard, const Piece& piece,
-                                                     const BlockColumn& column) const;
+  [[nodiscard]] std::optional<PieceBlock> find_block(RowRange shard, const Piece& piece, const BlockColumn& column,
+                                                     BlockMemory memory = BlockMemory::kKeep) const;
   // Returns whether the block of the piece's rows is on disk alone, or would be spilled.
   [[nodiscard]] bool needs_disk(const Piece& piece, const BlockColumn& column) const;
   void prefetch_block(const Piece& piece, const BlockColumn& column) const;
@@ -59,7 +59,8 @@ class BlockTable {
   [[nodiscard]] BlockDescription describe_block(const RowOrder* order, RangeSet unverified_rows) const;
   [[nodiscard]] bool can_keep_block(const Piece& piece, const BlockColumn& column) const;
   // Keeps `content`, the block of the piece's rows, if there is room. `is_complete` if it has no unverified rows.
-  SharedBuffer insert_block(const Piece& piece, const BlockColumn& column, Buffer content, bool is_complete) const;
+  SharedBuffer insert_block(const Piece& piece, const BlockColumn& column, Buffer content, bool is_complete,
+                            BlockMemory memory = BlockMemory::kKeep) const;
   // Keeps the order of a new block, which may be null.
   void insert_order(const Piece& piece, const RowOrder* order) const;
   // Like insert_block, for a block from another member. It can be found while the result is held, even without room.
@@ -77,13 +78,13 @@ class BlockTable {
   [[nodiscard]] SharedBuffer find_import(const BlockKey& key) const;
   [[nodiscard]] SharedBuffer add_pin(const BlockKey& key, const SharedBuffer& content) const;
   [[nodiscard]] bool contains_content(const BlockKey& key) const;
-  [[nodiscard]] SharedBuffer find_content(const BlockKey& key) const;
+  [[nodiscard]] SharedBuffer find_content(const BlockKey& key, BlockMemory memory) const;
   void erase_content(const BlockKey& key) const;
   // Returns the first of the piece's block_rows that has a block and, if it needs one, an order.
   [[nodiscard]] std::optional<RowRange> find_block_rows(const Piece& piece, const BlockColumn& column,
                                                         bool is_complete) const;
   [[nodiscard]] std::optional<PieceBlock> load_block(const Piece& piece, RowRange rows, const BlockColumn& column,
-                                                     bool is_complete) const;
+                                                     bool is_complete, BlockMemory memory = BlockMemory::kKeep) const;
   [[nodiscard]] bool has_counted_bins(RowRange shard, const Piece& piece, const PieceBlock& found) const;
 
   const JobContext& context_;

@@ -36,6 +36,18 @@ class BinScale {
   uint16_t coarse_missing_bin_ = 0;
 };
 
+BinConsumer coarsen_bins(const ManifestColumn& fine, const BinConsumer& consume) {
+  if (!consume) return {};
+  return [scale = BinScale(fine), &consume](std::span<const uint16_t> bins) {
+    alignas(64) BinChunk chunk;
+    for (size_t offset = 0; offset < bins.size(); offset += chunk.size()) {
+      const std::span<const uint16_t> part = bins.subspan(offset, std::min(chunk.size(), bins.size() - offset));
+      std::ranges::transform(part, chunk.begin(), [scale](uint16_t bin) { return scale.coarsen_bin(bin); });
+      consume({chunk.data(), part.size()});
+    }
+  };
+}
+
 }  // namespace
 
 ManifestColumn coarsen_column(const ManifestColumn& fine) {
@@ -47,16 +59,8 @@ ManifestColumn coarsen_column(const ManifestColumn& fine) {
   return coarse;
 }
 
-BinConsumer coarsen_bins(const ManifestColumn& fine, const BinConsumer& consume) {
-  if (!consume) return {};
-  return [scale = BinScale(fine), &consume](std::span<const uint16_t> bins) {
-    alignas(64) BinChunk chunk;
-    for (size_t offset = 0; offset < bins.size(); offset += chunk.size()) {
-      const std::span<const uint16_t> part = bins.subspan(offset, std::min(chunk.size(), bins.size() - offset));
-      std::ranges::transform(part, chunk.begin(), [scale](uint16_t bin) { return scale.coarsen_bin(bin); });
-      consume({chunk.data(), part.size()});
-    }
-  };
+BinOutput coarsen_output(const ManifestColumn& fine, const BinOutput& output) {
+  return {output.selection, coarsen_bins(fine, output.consume), coarsen_bins(fine, output.observe)};
 }
 
 }  // namespace exactsplit

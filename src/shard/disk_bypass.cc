@@ -16,16 +16,32 @@ constexpr double kBlockCacheShare = 0.8;
 
 }  // namespace
 
-bool DiskBypass::should_bypass(RowRange shard, const std::string& column_name, const std::function<bool()>& uses_disk,
-                               const std::function<bool()>& is_input_cached) {
+DiskBypass::ColumnAccess::ColumnAccess(DiskBypass& bypass, RowRange shard, const std::string& column_name,
+                                       bool was_read, Location location)
+    : bypass_(&bypass),
+      shard_(shard),
+      column_name_(&column_name),
+      location_(std::move(location)),
+      is_bypassed_(was_read && bypass.should_bypass(shard, column_name, location_)) {}
+
+void DiskBypass::ColumnAccess::finish_input_read() {
+  if (bypass_ != nullptr && !is_bypassed_)
+    is_bypassed_ = bypass_->record_input_read(shard_, *column_name_, Clock::now() - input_start_time_, location_);
+}
+
+void DiskBypass::ColumnAccess::finish_read() {
+  if (bypass_ != nullptr) bypass_->finish_read(shard_, *column_name_, block_time_);
+}
+
+bool DiskBypass::should_bypass(RowRange shard, const std::string& column_name, const Location& location) {
   const std::pair key(shard, column_name);
   std::unique_lock lock(mutex_);
   if (const auto entry = decisions_.find(key); entry != decisions_.end()) return entry->second;
   const Seconds charge = kChargedShare * estimate_input_time(shard);
   const bool has_credit = credit_ >= charge;
   lock.unlock();
-  if (!uses_disk()) return false;
-  const bool is_bypassed = has_credit && is_input_cached();
+  if (!location.uses_disk()) return false;
+  const bool is_bypassed = has_credit && location.is_input_cached();
   lock.lock();
   const auto [entry, is_new] = decisions_.emplace(key, is_bypassed);
   if (is_new && is_bypassed) credit_ -= charge;
@@ -43,11 +59,10 @@ void DiskBypass::finish_read(RowRange shard, const std::string& column_name, Sec
 }
 
 bool DiskBypass::record_input_read(RowRange shard, const std::string& column_name, Seconds time,
-                                   const std::function<bool()>& uses_disk,
-                                   const std::function<bool()>& is_input_cached) {
+                                   const Location& location) {
   const auto row_count = static_cast<double>(shard.size());
-  const bool is_cheap = time < kTypicalDiskTime * disk_thread_count_ * row_count && is_input_cached();
-  const bool is_spilled = is_cheap && uses_disk();
+  const bool is_cheap = time < kTypicalDiskTime * disk_thread_count_ * row_count && location.is_input_cached();
+  const bool is_spilled = is_cheap && location.would_spill();
   const std::lock_guard lock(mutex_);
   if (!is_cheap) {
     input_row_count_ += row_count;

@@ -40,6 +40,10 @@ struct ShardPieces {
   ShardPieces(const Dataset& dataset, RowRange shard_rows, std::span<const RowRange> input_ranges);
 
   [[nodiscard]] uint64_t estimate_memory_size() const;
+  // Returns the rows of the adjacent pieces with `indices`.
+  [[nodiscard]] RowRange join_rows(Range indices) const {
+    return {pieces[indices.begin].rows.begin, pieces[indices.end - 1].rows.end};
+  }
 
   RowRange shard;
   std::deque<Piece> pieces;

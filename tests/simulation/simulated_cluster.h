@@ -42,9 +42,10 @@ struct SimulationOptions {
   double stored_block_cost = 1;       // Of a task over stored blocks. Below 1, each task leaves its blocks on the disk.
   uint64_t block_capacity_bytes = 0;  // That workers report.
   bool moves_blocks = false;
-  double shared_setup_share = 1;     // Of shard_setup_cost, for a shard whose state comes from another member.
-  uint32_t thread_count = 1;         // That the protocol assumes. Tasks run one after the other.
-  std::vector<SimulatedDisk> disks;  // By machine, from an earlier job. May be shorter than machine_count.
+  double shared_setup_share = 1;        // Of shard_setup_cost, for a shard whose state comes from another member.
+  uint32_t thread_count = 1;            // That the protocol assumes. Tasks run one after the other.
+  std::vector<SimulatedDisk> disks;     // By machine, from an earlier job. May be shorter than machine_count.
+  std::vector<RangeSet> readable_rows;  // By machine. Unless it is empty, it replaces replica_count.
 };
 
 struct NetworkConditions {

@@ -381,6 +381,7 @@ void SimulatedWorker::perform_action(const ProbeSpeed& /*action*/) {
 RangeSet SimulatedWorker::list_readable_rows() const {
   const SimulationOptions& options = cluster_.options;
   if (!has_files) return {};
+  if (!options.readable_rows.empty()) return options.readable_rows.at(machine_);
   if (options.replica_count == 0) return RangeSet({0, options.job.row_count});
   RangeSet rows;
   for (size_t replica = 0; replica < options.replica_count; ++replica) {

@@ -43,6 +43,41 @@ size_t count_max_contacts(const SimulatedCluster& cluster) {
   return std::ranges::max(cluster.contacts, {}, [](const auto& contacts) { return contacts.size(); }).size();
 }
 
+// Each machine's five files have their copies on five others, which are a multiple of `stride` away.
+Seconds measure_replicated_pass(size_t stride, uint64_t seed) {
+  constexpr size_t kMachineCount = 100;
+  constexpr size_t kFileCount = 5;
+  constexpr uint64_t kFileRows = 250'000;
+  SimulationOptions options{.seed = seed,
+                            .machine_count = kMachineCount,
+                            .window_tile_count = 100,
+                            .job = {.row_count = kMachineCount * kFileCount * kFileRows,
+                                    .step_count = 1,
+                                    .min_tile_count = 250,
+                                    .max_tile_count = 250,
+                                    .group_count = 250},
+                            .tile_seconds = 0.035,
+                            .shards_per_machine = 1,
+                            .merge_seconds = 0.005,
+                            .table_seconds = 0.007};
+  options.readable_rows.resize(kMachineCount);
+  for (size_t file = 0; file < kMachineCount * kFileCount; ++file) {
+    for (const size_t distance : {size_t{0}, stride * (1 + file % kFileCount)}) {
+      options.readable_rows[(file / kFileCount + distance) % kMachineCount].insert(
+          Range{file * kFileRows, (file + 1) * kFileRows});
+    }
+  }
+  SimulatedCluster cluster(options);
+  for (int index = 0; index < 12; ++index)
+    cluster.workers[cluster.draw_index(kMachineCount)]->slowdown = 1.5 + cluster.draw_number(0.6);
+  return measure_job(cluster);
+}
+
+TEST(ReplicaStealingTest, CopySetsRelieveSlowHolders) {
+  for (uint64_t seed = 0; seed < 4; ++seed)
+    fmt::println("{:.2f} {:.2f}", measure_replicated_pass(10, seed), measure_replicated_pass(17, seed));
+}
+
 // The parameter is the machine that fails: the root, a relay of the root's polls, or a leaf.
 class StragglerTest : public testing::TestWithParam<size_t> {
  protected:

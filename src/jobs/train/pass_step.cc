@@ -9,7 +9,7 @@ namespace {
 
 // A pass that searches the deepest level is the last one, unless its guess is wrong.
 Reuse predict_reuse(const PassInput& input, const PassOptions& options) {
-  if (options.expects_refutation) return Reuse::kExpected;
+  if (options.expects_refutation) return Reuse::kPossible;
   for (const SiblingSet& siblings : input.sibling_sets) {
     for (const ScoredNode& node : siblings.scored_nodes) {
       if ((*input.tree)[node.node_index].get_depth() + 1 >= input.search.settings.tree->max_depth)

@@ -101,7 +101,7 @@ class Worker {
     const auto create_memory = [this] { return create_file_list_memory(*api_); };
     file_inspector_.add_routes(server_, create_memory);
     digest_recorder_.add_routes(server_, create_memory, compute_stall_timeout(options_.failure_timeout));
-    replicator_ = add_replication_routes(server_, *api_, options.reduction_radix);
+    replicator_ = add_replication_routes(server_, *api_, options_.reduction_radix);
     server_.start(create_server_limits(*api_));
     log_info({}, "started: release={} incarnation={} thread_count={} memory_limit={} disk_limit={}", get_release(),
              format_incarnation(options_.identity.incarnation), options_.thread_count, options_.memory_limit,

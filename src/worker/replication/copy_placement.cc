@@ -63,10 +63,13 @@ class CopyPlacer {
       const auto is_on_same_machine = [&](size_t holder_index) {
         return directories_[holder_index].machine_index == directories_[index].machine_index;
       };
-      const auto is_in_same_set = [&](size_t holder_index) { return set_indices_[holder_index] == set_indices_[index]; };
+      const auto is_in_same_set = [&](size_t holder_index) {
+        return set_indices_[holder_index] == set_indices_[index];
+      };
       const bool is_preferred =
           total_bytes_[index] < max_preferred_bytes_ && std::ranges::any_of(file.holder_indices, is_in_same_set);
-      const std::tuple rank(std::ranges::count_if(file.holder_indices, is_on_same_machine), !is_preferred, costs[index]);
+      const std::tuple rank(std::ranges::count_if(file.holder_indices, is_on_same_machine), !is_preferred,
+                            costs[index]);
       if ((target_index && rank >= least_rank) || !can_receive_file(index, file)) continue;
       target_index = index;
       least_rank = rank;
@@ -95,7 +98,8 @@ class CopyPlacer {
 }  // namespace
 
 std::vector<std::vector<size_t>> place_copies(const std::vector<PlacementDirectory>& directories,
-                                              const std::vector<PlacementFile>& files, size_t copy_count, size_t set_size) {
+                                              const std::vector<PlacementFile>& files, size_t copy_count,
+                                              size_t set_size) {
   double total_bytes = 0;
   for (const PlacementFile& file : files)
     total_bytes += (file.size_bytes + kOverheadBytesPerFile) * std::max(copy_count, file.holder_indices.size());

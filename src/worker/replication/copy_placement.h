@@ -27,6 +27,6 @@ struct PlacementFile {
 // distant indices. Deterministic. Takes O(copies x directories) time.
 std::vector<std::vector<size_t>> place_copies(const std::vector<PlacementDirectory>& directories,
                                               const std::vector<PlacementFile>& files, size_t copy_count,
- size_t set_size = SIZE_MAX);
+                                              size_t set_size = SIZE_MAX);
 
 }  // namespace exactsplit

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <tuple>
 
-#include "protocol/core/topology.h"
 #include "common/canonical_json.h"
 #include "common/hash.h"
 #include "common/io_task_runner.h"
+#include "protocol/core/topology.h"
 
 namespace exactsplit {
 namespace {

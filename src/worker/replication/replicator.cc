@@ -46,7 +46,7 @@ Replicator::Replicator(InspectionPool pool, InventoryService& inventory_service,
       inventory_service_(inventory_service),
       build_inventory_(std::move(build_inventory)),
       create_memory_(std::move(create_memory)),
- reduction_radix_(reduction_radix) {}
+      reduction_radix_(reduction_radix) {}
 
 Replicator::~Replicator() {
   for (const auto& [key, replication] : replications_) replication->state.deadline = Clock::time_point::min();

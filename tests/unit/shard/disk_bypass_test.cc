@@ -17,11 +17,15 @@ struct Storage {
   Seconds block_time{};  // For each column that the disk supplies.
   bool uses_disk = true;
   bool is_input_cached = true;
+
+  [[nodiscard]] DiskBypass::Location get_location() const {
+    const auto get_disk_use = [this] { return uses_disk; };
+    return {get_disk_use, get_disk_use, [this] { return is_input_cached; }};
+  }
 };
 
 bool record_read(DiskBypass& bypass, const std::string& name, Seconds time, const Storage& storage = {}) {
-  return bypass.record_input_read(
-      kShard, name, time, [&] { return storage.uses_disk; }, [&] { return storage.is_input_cached; });
+  return bypass.record_input_read(kShard, name, time, storage.get_location());
 }
 
 // Reads each column once, and returns the number that bypass the disk.
@@ -29,8 +33,7 @@ int run_pass(DiskBypass& bypass, const Storage& storage) {
   int bypass_count = 0;
   for (int index = 0; index < kColumnCount; ++index) {
     const std::string name = std::to_string(index);
-    const bool is_bypassed =
-        bypass.should_bypass(kShard, name, [&] { return storage.uses_disk; }, [&] { return storage.is_input_cached; });
+    const bool is_bypassed = bypass.should_bypass(kShard, name, storage.get_location());
     bypass.finish_read(kShard, name, is_bypassed ? Seconds() : storage.block_time);
     bypass_count += is_bypassed ? 1 : 0;
   }
@@ -61,21 +64,21 @@ TEST(DiskBypassTest, BypassesNeitherMemoryNorForUncachedInput) {
 TEST(DiskBypassTest, ReadsBlocksThatItHasAllowedToBePrefetched) {
   DiskBypass bypass;
   const auto is_true = [] { return true; };
-  EXPECT_FALSE(bypass.should_bypass(kShard, "prefetched", is_true, is_true));
+  EXPECT_FALSE(bypass.should_bypass(kShard, "prefetched", {is_true, is_true, is_true}));
   run_pass(bypass, {.block_time = Seconds(10), .is_input_cached = false});
-  EXPECT_FALSE(bypass.should_bypass(kShard, "prefetched", is_true, is_true));
-  EXPECT_TRUE(bypass.should_bypass(kShard, "other", is_true, is_true));
+  EXPECT_FALSE(bypass.should_bypass(kShard, "prefetched", {is_true, is_true, is_true}));
+  EXPECT_TRUE(bypass.should_bypass(kShard, "other", {is_true, is_true, is_true}));
 }
 
 TEST(DiskBypassTest, DiscardsBlocksThatDecodeFasterThanSharedDiskBeforeAnyWait) {
   DiskBypass bypass(/*disk_thread_count=*/16, /*cache_share=*/0.9);
   const auto is_false = [] { return false; };
   EXPECT_TRUE(record_read(bypass, "cheap", kInputTime));
-  EXPECT_TRUE(bypass.should_bypass(kShard, "cheap", is_false, is_false));
+  EXPECT_TRUE(bypass.should_bypass(kShard, "cheap", {is_false, is_false, is_false}));
   EXPECT_FALSE(record_read(bypass, "in_memory", kInputTime, {.uses_disk = false}));
   EXPECT_FALSE(record_read(bypass, "uncached", kInputTime, {.is_input_cached = false}));
   EXPECT_FALSE(record_read(bypass, "expensive", 3 * kInputTime));
-  EXPECT_FALSE(bypass.should_bypass(kShard, "expensive", is_false, is_false));
+  EXPECT_FALSE(bypass.should_bypass(kShard, "expensive", {is_false, is_false, is_false}));
 }
 
 TEST(DiskBypassTest, SpillsCheapColumnsIfFewThreadsShareDisk) {

@@ -47,7 +47,8 @@ TEST(CopyPlacementTest, SpreadsCopiesOverASetOfDistantDirectories) {
   constexpr size_t kFilesPerHolder = 5;
   constexpr size_t kSetSize = 10;
   std::vector<PlacementFile> files(kDirectoryCount * kFilesPerHolder);
-  for (size_t index = 0; index < files.size(); ++index) files[index] = {1'000'000 + index * 7 % 100, {index / kFilesPerHolder}};
+  for (size_t index = 0; index < files.size(); ++index)
+    files[index] = {1'000'000 + index * 7 % 100, {index / kFilesPerHolder}};
   const Targets targets = place_copies(create_directories(kDirectoryCount), files, 2, kSetSize);
   std::vector<std::set<size_t>> targets_by_holder(kDirectoryCount);
   std::vector<size_t> copy_counts(kDirectoryCount);
@@ -57,7 +58,8 @@ TEST(CopyPlacementTest, SpreadsCopiesOverASetOfDistantDirectories) {
     targets_by_holder[holder].insert(targets[index][0]);
     ++copy_counts[targets[index][0]];
   }
-  for (const std::set<size_t>& holder_targets : targets_by_holder) EXPECT_GE(holder_targets.size(), kFilesPerHolder - 1);
+  for (const std::set<size_t>& holder_targets : targets_by_holder)
+    EXPECT_GE(holder_targets.size(), kFilesPerHolder - 1);
   EXPECT_LE(std::ranges::max(copy_counts), kFilesPerHolder + 1);
 }
 
