@@ -44,12 +44,11 @@ size_t count_max_contacts(const SimulatedCluster& cluster) {
 }
 
 // Each machine's five files have their copies on five others, which are a multiple of `stride` away.
-Seconds measure_replicated_pass(size_t stride, uint64_t seed) {
+Seconds measure_replicated_pass(size_t stride) {
   constexpr size_t kMachineCount = 100;
   constexpr size_t kFileCount = 5;
   constexpr uint64_t kFileRows = 250'000;
-  SimulationOptions options{.seed = seed,
-                            .machine_count = kMachineCount,
+  SimulationOptions options{.machine_count = kMachineCount,
                             .window_tile_count = 100,
                             .job = {.row_count = kMachineCount * kFileCount * kFileRows,
                                     .step_count = 1,
@@ -73,9 +72,9 @@ Seconds measure_replicated_pass(size_t stride, uint64_t seed) {
   return measure_job(cluster);
 }
 
-TEST(ReplicaStealingTest, CopySetsRelieveSlowHolders) {
-  for (uint64_t seed = 0; seed < 4; ++seed)
-    fmt::println("{:.2f} {:.2f}", measure_replicated_pass(10, seed), measure_replicated_pass(17, seed));
+// A stride of 10 forms ten copy sets, and one of 17 connects all machines.
+TEST(ReplicaStealingTest, RelievesSlowHoldersWhoseCopiesAreInTheirGridRow) {
+  EXPECT_LT(measure_replicated_pass(10), 0.85 * measure_replicated_pass(17));
 }
 
 // The parameter is the machine that fails: the root, a relay of the root's polls, or a leaf.
