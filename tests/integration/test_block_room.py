@@ -1,6 +1,7 @@
 """A search by rows, `prepare` and another search, on workers with room for little more or less than one copy."""
 
 import json
+import re
 import shutil
 
 import pytest
@@ -110,3 +111,29 @@ def test_second_copies_are_fetched_only_for_unreadable_rows(create_cluster, job_
         assert report["block_bytes_written"] == pytest.approx(expected_bytes, rel=0.35)
         assert (report["input_bytes_read"] < 0.1 * cluster.size_bytes) == is_local
         assert report["input_bytes_read"] < 1.35 * copied_fraction * input_bytes
+
+
+@pytest.mark.parametrize("disk_limit", ["1GiB", "0"])
+def test_last_pass_keeps_new_blocks_in_memory_only_without_a_disk(tmp_path, job_path, disk_limit):
+    """The bins take more than a quarter of the cache, and fit in it."""
+    with Deployment(tmp_path) as deployment:
+        deployment.memory_limit = "400MiB"
+        worker = deployment.start_worker("--disk-limit", disk_limit)
+        job = json.loads(job_path.read_text()) | {"tree": {"max_depth": 1}}
+        job["input"]["paths"] = [str(job_path.parent / "data")]
+        job["manifest"] = worker.wait_for_outcome(worker.submit_job(job, kind="freeze"))["details"]["manifest"]
+        job.pop("max_bins", None)
+
+        def run_search():
+            path = worker.submit_job(job, parameters={"reuse_histograms": False})
+            policy = worker.wait_for_result(path)
+            metrics = worker.send_request("GET", "/metrics").body.decode()
+            memory_bytes = float(re.search(r"^exactsplit_cache_memory_bytes\S* (\S+)$", metrics, re.MULTILINE)[1])
+            return policy, worker.request_document(path + "/report"), memory_bytes
+
+        first_policy, first_report, first_memory_bytes = run_search()
+        policy, report, memory_bytes = run_search()
+    assert policy == first_policy
+    assert report["input_bytes_read"] < 0.05 * first_report["input_bytes_read"]
+    assert memory_bytes > ROW_COUNT * FEATURE_COUNT
+    assert (first_memory_bytes < memory_bytes / 2) == (disk_limit != "0")

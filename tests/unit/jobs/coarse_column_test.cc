@@ -28,8 +28,9 @@ TEST(CoarseColumnTest, GivesEachFineBinTheCoarseBinOfItsValues) {
       expected_bins.push_back(std::ranges::lower_bound(coarse.edges, value) - coarse.edges.begin());
     expected_bins.push_back(coarse.get_missing_bin());
     std::vector<uint16_t> bins;
-    coarsen_bins(fine,
-                 [&](std::span<const uint16_t> part) { bins.insert(bins.end(), part.begin(), part.end()); })(fine_bins);
+    const BinOutput output{
+        .consume = [&](std::span<const uint16_t> part) { bins.insert(bins.end(), part.begin(), part.end()); }};
+    coarsen_output(fine, output).consume(fine_bins);
     EXPECT_EQ(bins, expected_bins) << edge_count;
   }
 }
