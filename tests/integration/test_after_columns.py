@@ -57,6 +57,12 @@ def test_refuses_column_until_it_is_declared(evaluate_rows, kind):
     evaluate_rows(rows, after_columns=["recorded"])
 
 
+def test_refusal_names_assignment_by_random_identifier(evaluate_rows):
+    rows = ROWS.assign(application=2 * np.random.default_rng(2).integers(0, 10**12, ROW_COUNT) + ROWS.offer)
+    assert "random identifier" in evaluate_rows(rows, exit_code=2)
+    evaluate_rows(rows, "--exclude=application")
+
+
 @pytest.mark.parametrize("command", ["evaluate", "report", "diff"])
 def test_one_refusal_names_all_failing_columns(evaluate_rows, command):
     rows = ROWS.assign(**AFTER_COLUMNS, segment=SEGMENTS, loan_id=INDICES)

@@ -36,7 +36,7 @@ class FindingsText {
         "confounds the treatment{}\nif a column logs the probability of each row's treatment, pass --propensity "
         "COLUMN\n{}\n{} (--no-balance-check skips this check)\n",
         format_stratum_suffix(stratum), quote_column(indices.front()), describe_other_columns(indices),
-        advise_declaration(indices, "was recorded after the treatment"),
+        advise_declaration(indices, "was recorded after the treatment, or is a random identifier that selected it"),
         format_allocation_advice(stratum.has_value(), {worst.has_times, worst.range}));
   }
 
