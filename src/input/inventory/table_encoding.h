@@ -6,7 +6,7 @@
 
 #include "input/inventory/table_schema.h"
 
-// The permanent JSON of a table in an inventory (docs/input.md#inventory-format). Decoding throws kRefused.
+// The permanent JSON of a table in an inventory (docs/inventories.md). Decoding throws kRefused.
 namespace exactsplit {
 
 class JsonField;
