@@ -59,7 +59,9 @@ In the run of 72.7 s, one machine lost 21 core-seconds to its host, and finished
 ## `prepare`
 
 It ran on restarted workers without blocks, sent 5.4 GB from each, and stored every block. A worker's threads spent 89 of 106 s in `input_wait`, and the median worker used 51 CPU seconds.
-A second epoch began at 96 s, although nothing had failed: a worker reported `No such file or directory` for a file that only another worker holds. I did not find out why it tried to read that file.
+A second epoch began at 96 s, although nothing had failed: a worker reported `No such file or directory` for a file that only another worker holds. A holder reads such a file only after its request has timed out, or a block has vanished.
+Requests were served in the order of arrival, so one holder's next reply could follow about 200 others' of 25 MB of input each, which exceeds the timeout of 30 s on a slow disk.
+That cause is inferred, not reproduced. Peers now take turns, and `prepare` omits fingerprint sums that would need such a file.
 
 ## Prepared searches
 

@@ -95,6 +95,7 @@ void RequestServer::end_step() {
   is_step_running_ = false;
   std::exchange(window_, std::make_shared<SendWindow>(options_.max_queued_bytes))->remove_limit();
   for (Level& level : levels_) {
+    level.last_turns.clear();
     for (ExchangeFrame& request : std::exchange(level.waiting_requests, {})) queue_request(std::move(request));
   }
 }
@@ -138,20 +139,34 @@ void RequestServer::queue_request(ExchangeFrame request) {
   level.request_available.notify_one();
 }
 
+// Peers take turns. In the order of arrival, a peer would wait for all requests of all others, which a slow disk can
+// make longer than the reply timeout.
+std::list<ExchangeFrame>::iterator RequestServer::select_request(Level& level) {
+  auto selected = level.waiting_requests.end();
+  uint64_t min_turn = UINT64_MAX;
+  for (auto request = level.waiting_requests.begin(); request != level.waiting_requests.end(); ++request) {
+    const uint64_t turn = level.last_turns[request->peer.incarnation];
+    if (turn >= min_turn ||
+        std::ranges::any_of(level.running_requests, std::bind_front(needs_same_data, std::cref(*request))))
+      continue;
+    selected = request;
+    min_turn = turn;
+  }
+  return selected;
+}
+
 void RequestServer::serve_requests(RequestLevel level_id) {
   ::pthread_setname_np(::pthread_self(), "exchange");
   thread_level = level_id;
   Level& level = levels_[static_cast<size_t>(level_id)];
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
-    const auto request = std::ranges::find_if(level.waiting_requests, [&](const ExchangeFrame& candidate) {
-      return std::ranges::none_of(level.running_requests,
-                                  [&](const ExchangeFrame& other) { return needs_same_data(candidate, other); });
-    });
+    const auto request = select_request(level);
     if (request == level.waiting_requests.end()) {
       level.request_available.wait(lock);
       continue;
     }
+    level.last_turns[request->peer.incarnation] = ++level.turn_count;
     level.running_requests.splice(level.running_requests.end(), level.waiting_requests, request);
     const Method& method = methods_.find(request->header.method_name)->second;
     const std::shared_ptr<SendWindow> window = window_;

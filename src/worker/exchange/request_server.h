@@ -59,10 +59,14 @@ class RequestServer {
   struct Level {
     std::list<ExchangeFrame> waiting_requests;
     std::list<ExchangeFrame> running_requests;
+    uint64_t turn_count = 0;                     // The requests that have started.
+    std::map<Incarnation, uint64_t> last_turns;  // By peer: turn_count when its latest request of the step started.
     std::vector<std::thread> threads;
     std::condition_variable request_available;
   };
 
+  // Returns the waiting request to start next, or the end. Requires mutex_.
+  static std::list<ExchangeFrame>::iterator select_request(Level& level);
   void serve_requests(RequestLevel level_id);
   void serve_request(const Method& method, const ExchangeFrame& request, SendWindow& window) const;
   void send_status(const ExchangeFrame& request, ExchangeFrameKind kind) const;

@@ -139,6 +139,25 @@ TEST_F(JobExchangeTest, IgnoresAReplyToAnotherRequestAndThenSkipsThePeer) {
   EXPECT_EQ(exchange.get_sent_bytes(TrafficKind::kRowState), sent_bytes);
 }
 
+TEST_F(JobExchangeTest, ServesPeersInTurn) {
+  std::promise<void> release;
+  std::string order;
+  start_member(0, [&, is_released = release.get_future().share()](RowRange, ByteView argument) {
+    is_released.wait();
+    order += argument;
+    return Bytes();
+  });
+  std::vector<std::unique_ptr<PendingReply>> replies;
+  for (const auto& [index, arguments] : {std::pair(1, "abc"), std::pair(2, "XYZ")}) {
+    JobExchange& exchange = start_member(index);
+    for (const char& argument : std::string_view(arguments))
+      replies.push_back(exchange.send_request(kLeafMethod, get_target(0), {&argument, 1}));
+  }
+  network_.post_event([&] { release.set_value(); });
+  for (const std::unique_ptr<PendingReply>& reply : replies) EXPECT_EQ(reply->wait_for_reply(), "");
+  EXPECT_EQ(order, "aXbYcZ");
+}
+
 TEST_F(JobExchangeTest, StopsWaitingSoonAfterAHandlerOrAConnectionFails) {
   JobExchange& exchange = start_member(0);
   start_member(1, [](RowRange, ByteView) -> std::optional<Bytes> { throw_unavailable("cannot read"); });
