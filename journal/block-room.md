@@ -12,6 +12,7 @@ for 168 GB, and took 139 s. The next search fetched the missing 37% in every lev
 | Plans and thieves took column groups whose blocks they could neither build nor keep | On `local://` files only `prepare` does that. A group without complete blocks has no holder, and is counted by rows |
 | A slow member lost its groups, with their only blocks | It keeps them if it keeps its rows, which would take it as long. A later epoch moves no group away from its only copy |
 | A fast member got up to three shares, whatever its room | A fetched group moves only to a holder with room |
+| [Stored anchors](stored-anchors.md) came first, and took room from held blocks | They are erased last, for any other block. A second copy starts only if it has room beside them |
 | Blocks were protected only once the job had asked for their stripe, so its first writes evicted held blocks | A member announces the stripes of its row group when it loads the job |
 
 Erasing each block at its export would have been simpler, but a fast holder imports before its own blocks are exported, shared storage exports nothing,

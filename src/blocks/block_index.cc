@@ -44,6 +44,8 @@ bool BlockIndex::add_block(const BlockLocation& location) {
   ++segment.block_count;
   ++block_count_;
   own_block_count_ += segment.is_own ? 1 : 0;
+  if (segment.is_own && entry.column_group == kExpendableGroup)
+    expendable_blocks_.emplace(entry.id.stripe, entry.id.column);
   add_padding(segment, get_charged_size(entry.size));
   return true;
 }
@@ -59,6 +61,7 @@ bool BlockIndex::erase_block(const BlockLocation& location) {
   --segment.block_count;
   --block_count_;
   own_block_count_ -= segment.is_own ? 1 : 0;
+  expendable_blocks_.erase({entry.id.stripe, entry.id.column});
   resize_segment(segment, segment.size_bytes - pad_block_size(entry.size));
   return true;
 }
@@ -145,7 +148,7 @@ std::optional<BlockLocation> BlockIndex::select_surplus_block(BlockUsage& usage)
   for (auto stripe = usage.stripes.begin(); surplus.listed_stripes_.size() < usage.stripes.size(); ++stripe) {
     if (!surplus.listed_stripes_.insert(*stripe).second || !stripes_.contains(*stripe)) continue;
     for (const auto& [segment, entry] : stripes_.at(*stripe) | std::views::values) {
-      if (segment->is_own && entry.column_group != kNoColumnGroup)
+      if (segment->is_own && entry.column_group < kExpendableGroup)
         surplus.blocks_[entry.column_group % ColumnGroupSet().size()].push_back(entry.id);
     }
   }
@@ -157,6 +160,12 @@ std::optional<BlockLocation> BlockIndex::select_surplus_block(BlockUsage& usage)
     }
   }
   return std::nullopt;
+}
+
+std::optional<BlockLocation> BlockIndex::select_expendable_block() const {
+  if (expendable_blocks_.empty()) return std::nullopt;
+  const auto [stripe, column] = *expendable_blocks_.begin();
+  return find_block({stripe, column});
 }
 
 uint64_t BlockIndex::sum_evictable_bytes(uint64_t max_bytes) const {
@@ -183,7 +192,7 @@ std::vector<uint32_t> BlockIndex::count_column_groups(uint64_t stripe) const {
   std::vector<uint32_t> counts(ColumnGroupSet().size());
   if (const auto found = stripes_.find(stripe); found != stripes_.end()) {
     for (const BlockLocation& location : found->second | std::views::values) {
-      if (location.entry.column_group != kNoColumnGroup) ++counts[location.entry.column_group % counts.size()];
+      if (location.entry.column_group < kExpendableGroup) ++counts[location.entry.column_group % counts.size()];
     }
   }
   return counts;

@@ -106,6 +106,7 @@ class BlockIndex {
   [[nodiscard]] SegmentPointer select_victim(BlockUsage* usage) const;
   // Returns the next of the job's surplus blocks to evict.
   [[nodiscard]] std::optional<BlockLocation> select_surplus_block(BlockUsage& usage) const;
+  [[nodiscard]] std::optional<BlockLocation> select_expendable_block() const;
   [[nodiscard]] uint64_t sum_evictable_bytes(uint64_t max_bytes) const;
 
   // Of the own segments.
@@ -128,6 +129,7 @@ class BlockIndex {
   std::unordered_set<SegmentPointer> segments_;
   std::unordered_map<uint64_t, uint64_t> input_bytes_;  // By the label's id.
   std::unordered_set<const BlockUsage*> running_jobs_;
+  std::set<std::pair<uint64_t, uint64_t>> expendable_blocks_;  // The ids of those in own segments.
   uint64_t disk_bytes_ = 0;
   size_t block_count_ = 0;
   size_t own_block_count_ = 0;

@@ -18,6 +18,8 @@ struct BlockKey {
   // Does not identify the block. Workers report which groups of a stripe they have, and shared storage has an object
   // for each.
   uint32_t column_group = kNoColumnGroup;
+  // Does not identify it either. Such a block has no column group, and yields its room on disk to any other.
+  bool is_expendable = false;
 };
 
 }  // namespace exactsplit

@@ -133,7 +133,7 @@ BlockInsertion BlockStore::insert_block(BlockUsage& usage, const BlockKey& key, 
   const TableEntry entry{.id = compute_block_id(key),
                          .checksum = compute_content_checksum(key, *content),
                          .size = static_cast<uint32_t>(content->size()),
-                         .column_group = key.column_group};
+                         .column_group = key.is_expendable ? kExpendableGroup : key.column_group};
   const auto has_queue_room = [&] {
     return queued_write_bytes_ == 0 || queued_write_bytes_ + get_charged_size(entry.size) <= max_queue_bytes_;
   };
@@ -152,7 +152,9 @@ BlockInsertion BlockStore::insert_block(BlockUsage& usage, const BlockKey& key, 
 
 bool BlockStore::queue_write(BlockUsage& usage, TableEntry entry, const SharedBuffer& content,
                              const InputLabel& label) {
-  if (!make_room(&usage, get_charged_size(entry.size) + kSegmentOverheadBytes)) return false;
+  while (!make_room(&usage, get_charged_size(entry.size) + kSegmentOverheadBytes)) {
+    if (entry.column_group == kExpendableGroup || !evict_block(index_.select_expendable_block())) return false;
+  }
   const size_t writer_index = choose_writer();
   Writer& writer = writers_.at(writer_index);
   if (!writer.thread.try_submit_task([this, &writer] { write_next_blocks(writer); })) return false;
@@ -400,7 +402,7 @@ bool BlockStore::make_room(BlockUsage* usage, uint64_t size_bytes) {
     available_bytes = measure_available_bytes(directory);
   }
   while (compute_excess_bytes(size_bytes, available_bytes) != 0 || is_index_full()) {
-    if (!evict_surplus_block(usage) && !evict_segment(usage)) return false;
+    if (!(usage != nullptr && evict_block(index_.select_surplus_block(*usage))) && !evict_segment(usage)) return false;
   }
   return true;
 }
@@ -410,8 +412,7 @@ bool BlockStore::is_index_full() const {
 }
 
 // A segment mixes column groups, so its blocks are erased singly.
-bool BlockStore::evict_surplus_block(BlockUsage* usage) {
-  const std::optional<BlockLocation> victim = usage != nullptr ? index_.select_surplus_block(*usage) : std::nullopt;
+bool BlockStore::evict_block(const std::optional<BlockLocation>& victim) {
   if (!victim) return false;
   statistics_.evicted_bytes += victim->entry.size;
   erase_location(*victim);
@@ -426,14 +427,15 @@ bool BlockStore::evict_segment(BlockUsage* usage) {
   return true;
 }
 
-bool BlockStore::can_insert_block(BlockUsage& usage, uint64_t size_bytes) {
+bool BlockStore::can_insert_block(BlockUsage& usage, uint64_t size_bytes, bool evicts_expendable_blocks) {
   const uint64_t available_bytes = measure_available_bytes(options_.owner.cache_directory);
   const std::lock_guard lock(mutex_);
   if (!accepts_block(size_bytes)) return false;
   const uint64_t excess_bytes =
       compute_excess_bytes(get_charged_size(size_bytes) + kSegmentOverheadBytes, available_bytes);
   return (!is_index_full() && excess_bytes <= cache_.get_disk_tier().get_table().sum_finished_bytes()) ||
-         index_.select_surplus_block(usage) || index_.select_victim(&usage) != nullptr;
+         index_.select_surplus_block(usage) || index_.select_victim(&usage) != nullptr ||
+         (evicts_expendable_blocks && index_.select_expendable_block());
 }
 
 uint64_t BlockStore::get_used_bytes() const {

@@ -86,7 +86,7 @@ class BlockStore final : private DiskSharer {
   void set_surplus_groups(BlockUsage& usage, const std::vector<uint32_t>& column_groups);
   void mark_exported(BlockUsage& usage, uint32_t column_group);
   void retain_group(BlockUsage& usage, uint32_t column_group);
-  [[nodiscard]] bool can_insert_block(BlockUsage& usage, uint64_t size_bytes);
+  [[nodiscard]] bool can_insert_block(BlockUsage& usage, uint64_t size_bytes, bool evicts_expendable_blocks = true);
   // Returns once the writes and removals that are now queued have ended, or after `timeout`.
   void wait_for_writes(std::chrono::nanoseconds timeout);
 
@@ -148,7 +148,7 @@ class BlockStore final : private DiskSharer {
   [[nodiscard]] bool is_index_full() const;
   bool make_room(BlockUsage* usage, uint64_t size_bytes);
   OpenSegment* open_segment(size_t writer_index, const InputLabel& label, uint64_t size_bytes);
-  bool evict_surplus_block(BlockUsage* usage);
+  bool evict_block(const std::optional<BlockLocation>& victim);
   bool evict_segment(BlockUsage* usage);
   void remove_segment(const SegmentPointer& segment);
   void erase_location(const BlockLocation& location);

@@ -170,6 +170,7 @@ struct JobBlocks::Implementation {
   std::mutex archive_mutex;
   std::shared_ptr<BlockArchive> archive;
   std::atomic<Clock::rep> waited_ticks = 0;
+  std::atomic<Clock::time_point> streaming_end_time = start_time;
   std::atomic<uint64_t> read_bytes = 0;
   std::atomic<uint64_t> written_bytes = 0;
 };
@@ -326,10 +327,17 @@ void JobBlocks::retain_group(uint32_t column_group) {
 
 bool JobBlocks::can_store_block(uint64_t size_bytes) {
   Implementation& job = *implementation_;
-  return job.store != nullptr && job.store->can_insert_block(job.usage, size_bytes);
+  return job.store != nullptr && job.store->can_insert_block(job.usage, size_bytes, /*evicts_expendable_blocks=*/false);
 }
 
 bool JobBlocks::can_keep_block(uint64_t size_bytes) { return implementation_->can_keep_block(size_bytes); }
+
+void JobBlocks::start_streaming(double seconds) {
+  implementation_->streaming_end_time =
+      Clock::now() + std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(seconds));
+}
+
+bool JobBlocks::is_streaming() const { return Clock::now() < implementation_->streaming_end_time.load(); }
 
 bool JobBlocks::is_block_written(const BlockKey& key) const {
   return implementation_->store != nullptr && implementation_->store->is_block_written(key);

@@ -98,10 +98,15 @@ class JobBlocks {
   // The group is no longer surplus.
   void retain_group(uint32_t column_group);
 
-  // Returns whether a new block of `size_bytes` would now be written to the store.
+  // Returns whether a new block of `size_bytes` would now be written to the store, and displace no expendable one.
   [[nodiscard]] bool can_store_block(uint64_t size_bytes);
   // Returns whether a new block of `size_bytes` would now be kept, in memory or on disk.
   [[nodiscard]] bool can_keep_block(uint64_t size_bytes);
+
+  // Members are being lost before their new blocks repay their cost, so for `seconds` a search should avoid that cost.
+  // Replaces the previous duration.
+  void start_streaming(double seconds);
+  [[nodiscard]] bool is_streaming() const;
 
   // Replaces the archive of BlockJobOptions. Throws as open_store does.
   std::shared_ptr<BlockArchive> open_archive(const std::string& uri);

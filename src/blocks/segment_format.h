@@ -48,6 +48,9 @@ struct InputLabel {
 
 InputLabel create_input_label(const std::vector<std::string>& paths);
 
+// The TableEntry::column_group of a block with BlockKey::is_expendable.
+inline constexpr uint32_t kExpendableGroup = kNoColumnGroup - 1;
+
 struct TableEntry {
   BlockId id;
   uint64_t checksum = 0;  // From compute_block_checksum.

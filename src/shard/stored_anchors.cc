@@ -42,8 +42,10 @@ StoredAnchors::~StoredAnchors() {
 }
 
 BlockKey StoredAnchors::get_block_key(const Piece& piece) const {
-  return {piece.stripe_digest, fmt::format("anchors/1/{}/{}{}", columns_digest_, source_.get_orders().get_rules(piece),
-                                           piece.format_rows(piece.rows))};
+  return {piece.stripe_digest,
+          fmt::format("anchors/1/{}/{}{}", columns_digest_, source_.get_orders().get_rules(piece),
+                      piece.format_rows(piece.rows)),
+          kNoColumnGroup, /*is_expendable=*/true};
 }
 
 bool StoredAnchors::may_find_anchors(RowRange shard) const {

@@ -11,7 +11,6 @@ from support.jobs import generate_job
 WORKER_COUNT = 4
 ROW_COUNT = WORKER_COUNT << 18
 FEATURE_COUNT = 94
-ANCHOR_BYTES = 2 * ROW_COUNT  # Of each holder.
 
 
 @pytest.fixture(scope="module")
@@ -49,7 +48,7 @@ class RoomCluster:
 
     def limit_room(self, copy_count):
         """Also empties the memory caches."""
-        self.restart_workers(int(copy_count * self.size_bytes / WORKER_COUNT) + ANCHOR_BYTES)
+        self.restart_workers(int(copy_count * self.size_bytes / WORKER_COUNT))
 
     def run_job(self, kind, **parameters):
         """Returns the result, the outcome's details and the report."""

@@ -198,6 +198,27 @@ TEST_P(BlockStoreTest, ReplacesEarlierEdgesInPreparationOrSecondSearch) {
   EXPECT_EQ(TestJob(worker).scan_blocks("s", kCapacity, "c"), kCapacity);
 }
 
+TEST_P(BlockStoreTest, GivesTheRoomOfExpendableBlocksToOthers) {
+  const auto create_expendable_key = [](size_t index) {
+    return BlockKey{"rows", fmt::format("anchors{}", index), kNoColumnGroup, /*is_expendable=*/true};
+  };
+  {
+    TestWorker worker(options_);
+    TestJob job(worker);
+    for (size_t index = 0; index < kCapacity + 1; ++index)
+      job.blocks.insert_block(create_expendable_key(index), job.create_buffer(create_expendable_key(index)));
+    EXPECT_TRUE(job.find_block(create_expendable_key(0)));
+  }
+  TestWorker worker(options_);
+  TestJob job(worker);
+  EXPECT_TRUE(worker.store.get_column_groups("rows", "", /*needs_all_columns=*/false).none());
+  job.blocks.announce_stripe("rows");
+  EXPECT_FALSE(job.blocks.can_store_block(kBlockBytes));
+  EXPECT_TRUE(job.blocks.can_keep_block(kBlockBytes));
+  EXPECT_EQ(job.scan_blocks("rows", kCapacity), 0);
+  EXPECT_EQ(job.scan_blocks("rows", kCapacity), kCapacity);
+}
+
 TEST_P(BlockStoreTest, SharesDiskLimitWithSpillFile) {
   TestWorker worker(options_);
   EXPECT_EQ(TestJob(worker).scan_blocks("s", kCapacity), 0);
