@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
+import tempfile
 import threading
 import time
 import urllib.request
@@ -23,6 +24,7 @@ STATUS_INTERVAL = 0.03
 class Worker:
     process: subprocess.Popen[bytes]
     address: str
+    cache_directory: Path
 
 
 class ChurnCluster(ExitStack):
@@ -46,27 +48,32 @@ class ChurnCluster(ExitStack):
         self.log_path = directory / "workers.log"
         self.log = self.enter_context(self.log_path.open("w"))
         self.callback(shutil.rmtree, directory / "cache", ignore_errors=True)
+        self.executor = self.enter_context(ThreadPoolExecutor(max_workers=32))
         (directory / "cache").mkdir()
         accepts_reuse_parameter(str(program))  # Its probe must not be timed.
         run_command(program, "cluster", "credentials", "--store", directory / "store")
 
     def start_worker(self, index: int) -> None:
-        options = ["--store", self.directory / "store", "--cache-directory", self.directory / "cache"]
+        # In a shared directory, it would take over the blocks of a killed worker.
+        cache_directory = Path(tempfile.mkdtemp(dir=self.directory / "cache"))
+        options = ["--store", self.directory / "store", "--cache-directory", cache_directory]
         if self.data_directories:
             options += ["--data-directory", self.data_directories[index]]
         command = [self.program, "worker", "--log-level", "debug", *options, *self.worker_options]
         process = self.enter_context(subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=self.log))
         self.callback(process.kill)
         assert process.stdout is not None
-        self.workers[index] = Worker(process, process.stdout.readline().decode().strip())
+        self.workers[index] = Worker(process, process.stdout.readline().decode().strip(), cache_directory)
 
     def start_workers(self, indices: Iterable[int]) -> None:
-        with ThreadPoolExecutor() as executor:
-            list(executor.map(self.start_worker, indices))
+        list(self.executor.map(self.start_worker, indices))
 
     def signal_workers(self, indices: Iterable[int], signal_number: int) -> None:
         for index in indices:
-            self.workers.pop(index).process.send_signal(signal_number)
+            worker = self.workers.pop(index)
+            worker.process.send_signal(signal_number)
+            if signal_number == signal.SIGKILL:
+                self.executor.submit(shutil.rmtree, worker.cache_directory, ignore_errors=True)
             self.fault_count += 1
 
     def replace_workers(self, indices: Sequence[int], signal_number: int) -> None:

@@ -97,4 +97,41 @@ So a long job takes about 2.7x even if that work is shared perfectly. It is not:
 |---|---|
 | A plan charges 5 instead of 2 for a column without blocks, also to its previous holder | 3.84, 2.20, 4.71. No gain, so it was dropped |
 | Guess the remaining levels once members are lost | Not built. The losses would have to enter a decision, which must be equal under every root |
-| Build second copies in the background during churn | Untried. Copying a block costs less than building it |
+| Build second copies in the background during churn | Not built. A copy costs 2 to 3 core-ns a byte at each end, and building 5 a cell |
+
+In those runs a replacement shared the cache directory, so it may have taken over the lost worker's blocks. Each now has its own.
+
+## Streaming
+
+Seconds of one level of 6M x 600 on 8 workers of one thread, which is the load of the local size:
+
+| | The first level | A later one |
+|---|---|---|
+| Building and keeping blocks | 2.5 | |
+| From blocks | | 0.45 |
+| From the input, without blocks | 1.55 | 1.0, or about 1.4 without the parents' histograms |
+
+So a block repays its page faults and its write after two reads. A member that lives for 1.6 passes hardly gets them, and each level waits while the newest
+member builds at a sixth of the others' speed. Spreading its groups cannot help: the benchmark loses the oldest member, which would then hold the most.
+
+Members now **stream** while their lifetime is below about six such levels (`estimate_streaming_duration`): they use the blocks that they have, and build none.
+Cold tasks then cost all members the same, so they are stolen freely. It ends three intervals after the last loss, so a burst of losses costs little.
+
+**S3 had a second cause of stalls.** A member [loads](s3-ranges.md) all of its blocks before it counts a tile. With 5 replacements no tile finished for 11 s of a pass of 12,
+which also deferred the joins, and with 15 a member is lost before it has loaded its share. No constant predicts that time, so streaming also begins after
+four epochs in a row without a finished tile, or half as many as there are members. On S3 it omits the loader, and still keeps the blocks.
+
+**What remains at 15 replacements.** An epoch lasts 155 ms. All members wait 25 ms until the new one has loaded the job, and lose their running tasks. The new one needs
+100 ms more for its orders and sort plans. A waiting worker could do both beforehand. The pool has 7 members, since an epoch for a join alone would cost what it gains.
+
+## The lookup round in the simulator
+
+Every simulated step now has one. That exposed a fault: only the member that heard from an evicted worker restored its timeouts, so a later pause of 1 s was
+taken for a loss. Heartbeats now spread that news. Two other tests failed only because the round shifts the random numbers. Seconds lost over 8 seeds:
+
+| Scenario | Without the round | With it | Limit |
+|---|---|---|---|
+| Speeds that change within a step | 1.3 to 4.6, mean 2.8 | 1.3 to 3.9, mean 2.7 | 3, now of the mean |
+| A member ten times slower from the start | 3.8 to 4.2, mean 4.0 | 3.7 to 4.4, mean 4.1 | 4, of one seed without the round |
+
+The second spends 2.7 s on three speed samples, each at least one shard's task. Fewer would mark members for a single pause.

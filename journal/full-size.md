@@ -91,7 +91,7 @@ That is 7 times the limit. The run of 37.0 s, from `bench/time_table.py`, in sec
 |---|---|---|
 | The pass is CPU-bound | 1.8 core-ns a cell, against 0.44 for an increment in the L1 cache. A single worker on such a machine takes 1.34 | Tables that fit the L1 cache. Profile a holder of a wide row group, which no profile has covered |
 | Each of the guess's five steps waits for the slowest of 499 | 6.1 s for the median, and 12 to 24 s in all | Fewer steps, or a second holder for the candidates. No theft without blocks in a step of seconds |
-| `prepare` waits for its slowest disk | 62 s for the median, and 241 in all | Let the others take a slow member's column groups |
+| `prepare` waits for its slowest disk | 62 s for the median, and 241 in all | The others now [take its column groups](pass-tail.md#a-slow-member-in-prepare) |
 
 **Wrong guess.** On 22 machines the time outside the pass had fallen to 7 to 9 s, from which we estimated 11 s at this size. It is 19 s, because a step's slowest of 499 machines
 is much slower than that of 22. A tail cannot be tuned on one row group.

@@ -65,12 +65,25 @@ That job is shorter than the time in which a slow member is detected.
 Second holders fetched 3.4 GB each from the first holders, at 100 MB/s in the median and 30 for the slowest. That took 110 s after 65 s for the blocks.
 A second holder that can read the rows now builds its copy: 13 s after 72 s, on the slower cluster. Only blocks of `local://` files are still fetched.
 
+## A slow member in `prepare`
+
+At full size the median member needed 62 s, and one with a slow disk 241. Waiting for a disk does not lower a member's speed, so no plan helped it.
+An idle member of its row group now takes a whole column group, if the holder needs two such tasks and a failure timeout more. The thief keeps the blocks,
+so later plans make it the holder, and the slow machine has fewer groups in every search. Second copies are stolen in the same way.
+
+| Rule | Reason |
+|---|---|
+| A thief takes no more groups than the plan has given it second copies | That is its spare room. Without any, `prepare` waits as before, and stores every block |
+| It must have built blocks in this step | Otherwise all would take from a replaced worker, which `prepare` is meant to fill |
+| A plan undoes moves that build more blocks and leave the last holder as late | The next search would have returned some groups to the slow member, for no gain |
+
+In the simulator, 21 members took 61.9 s. With one whose tasks take four times as long, they took 244.7 s without stealing, and 66.8 s with it.
+
 ## What failed, or was not built
 
 - Running the tiles with second copies last, so that more remain to be stolen, changed the simulated times by -2% to +2%.
 - Smaller margins between the members' backlogs, which age with their heartbeats, gained under 0.5%, and cost a job with a slow member 0.2 s.
-- Stealing in `prepare` would leave the thief with the blocks, and so with more work in every search. Sending them to the slow holder costs it about as much as building them.
-  So `prepare` still ends with its slowest member.
+- Sending a slow holder the blocks that others build for it in `prepare` costs it about as much as building them.
 - A duplicate of a running task would help only a member that stops in the last second. Two sums of the same rows would also have to be told apart at the merger.
 
 ## Limits

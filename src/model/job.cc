@@ -11,6 +11,7 @@
 #include "model/constraint_settings.h"
 #include "model/json_field.h"
 #include "model/reader_rules.h"
+#include "model/score_columns.h"
 #include "model/settings_fields.h"
 #include "model/settings_json.h"
 #include "model/text.h"
@@ -89,16 +90,15 @@ void check_fixed_split_kinds(const JsonField& tree, const std::set<std::string>&
 std::vector<JobColumn> parse_columns(const JsonField& job, const Settings& settings) {
   const std::set<std::string> categorical = parse_categorical(job, settings);
   if (!settings.fixed_nodes.empty()) check_fixed_split_kinds(job.get_member("tree"), categorical);
-  std::set<std::string> names(settings.features.begin(), settings.features.end());
-  const auto add_score = [&](const JsonField& parent) {
+  const auto check_score = [&](const JsonField& parent) {
     const JsonField score = parent.get_member("score");
     if (categorical.contains(score.get_string()))
       score.throw_unexpected("a numeric column that is not in $.categorical");
-    names.insert(score.get_string());
   };
-  if (const auto cutoffs = job.find_member("cutoffs")) std::ranges::for_each(cutoffs->list_elements(), add_score);
-  if (get_constraint_score(settings)) add_score(job.get_member("constraints"));
-  if (const auto rate_column = get_rate_column(settings)) names.insert(*rate_column);
+  if (const auto cutoffs = job.find_member("cutoffs")) std::ranges::for_each(cutoffs->list_elements(), check_score);
+  if (get_constraint_score(settings)) check_score(job.get_member("constraints"));
+  std::set<std::string> names = list_score_columns(settings);
+  names.insert(settings.features.begin(), settings.features.end());
   std::vector<JobColumn> columns;
   columns.reserve(names.size());
   for (const std::string& name : names) {

@@ -169,6 +169,8 @@ void Participant::send_heartbeats() {
   sequencer_->send_result_backup();
   wire::Heartbeat heartbeat;
   monitor_->check_progress(sequencer_->has_pending_task() || saver_.is_storing_output(), heartbeat);
+  if (state_.has_false_suspicion())
+    heartbeat.set_seconds_since_false_suspicion(static_cast<float>(state_.now - state_.false_suspicion_time));
   if (const TileReducer* reducer = get_reducer()) {
     const bool hides_backlog = refuses_thieves(state_.options.collect_statistics());
     heartbeat.set_backlog_seconds(hides_backlog ? 0 : static_cast<float>(reducer->estimate_backlog()));
@@ -219,7 +221,8 @@ void Participant::begin_epoch(Slot slot, const PeerLinks* previous_links) {
                             state_.plan->get_member(slot).is_slow() ? RangeSet() : poll_responder_.get_readable_rows(),
                             options.shard_rows, options.thread_count};
   resources.is_scan_busy = options.is_scan_busy;
-  state_.actions.emplace_back(BeginEpoch{state_.plan, slot, resources.shards});
+  state_.actions.emplace_back(
+      BeginEpoch{state_.plan, slot, resources.shards, estimate_streaming_duration(*state_.plan)});
   links_ =
       std::make_unique<PeerLinks>(state_.plan, slot, state_.get_timeouts(), state_.now, previous_links, state_.actions);
   monitor_.emplace(state_, *links_, *proposer_);
@@ -237,7 +240,11 @@ void Participant::advance_member_probe() {
   if (!is_polled && proposer_->is_idle()) status_ = Status::kDetached;
 }
 
-void Participant::record_false_suspicion(Incarnation sender) {
+// The evicted worker may reach only one member before it learns the plan, so heartbeats spread the news.
+void Participant::record_false_suspicion(Incarnation sender, const wire::Heartbeat& heartbeat) {
+  // Each hop makes the time later by its delay, so a known one is never updated.
+  if (heartbeat.has_seconds_since_false_suspicion() && !state_.has_false_suspicion())
+    state_.false_suspicion_time = state_.now - heartbeat.seconds_since_false_suspicion();
   if (!links_ || state_.plan->find_slot(sender)) return;
   for (const wire::Eviction& eviction : state_.plan->get_content().evictions()) {
     if (eviction.is_silent() && eviction.incarnation() == sender) state_.false_suspicion_time = state_.now;
@@ -246,7 +253,7 @@ void Participant::record_false_suspicion(Incarnation sender) {
 
 void Participant::handle_message(ReceivedMessage received) {
   const wire::Message& message = received.message;
-  record_false_suspicion(received.sender.incarnation);
+  record_false_suspicion(received.sender.incarnation, message.heartbeat());
   if ((message.has_sync() || message.has_plan_announcement()) && message.epoch() > state_.get_epoch()) {
     if (!links_) state_.history.add_decisions(message.inherited_decisions());
     learn_plan(std::make_shared<const Plan>(std::exchange(received.payload, {})));

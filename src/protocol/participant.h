@@ -100,7 +100,7 @@ class Participant {
   // Refuses the job if no later attempt at a plan can succeed.
   void check_blocker();
   void advance_member_probe();
-  void record_false_suspicion(Incarnation sender);
+  void record_false_suspicion(Incarnation sender, const wire::Heartbeat& heartbeat);
   void handle_epoch_message(ReceivedMessage received);
   void answer_early_heartbeat(const WorkerIdentity& sender);
   void handle_poll_reply(Incarnation sender, const wire::PollReply& reply);

@@ -172,6 +172,8 @@ const BlockColumn& BinSource::describe_column(const ManifestColumn& column) cons
 // Bins that exceed the memory are kept for later jobs only once a second job shows that the rows are searched again.
 bool BinSource::should_keep_block(const Piece& piece, const BlockColumn& column, Reuse reuse) const {
   if (blocks_.is_shared() && is_caching_cheaper(context_)) return true;
+  // A single read of a block repays it if the input is on S3.
+  if (context_.blocks->is_streaming() && !context_.dataset->is_remote() && !is_preparation(context_)) return false;
   return is_caching_cheaper_ && (reuse != Reuse::kUnlikely || fits_in_memory_ || blocks_.record_search(piece)) &&
          blocks_.can_keep_block(piece, column);
 }

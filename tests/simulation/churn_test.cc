@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "protocol/membership/churn_record.h"
 #include "simulation/guessed_job.h"
 #include "simulation/simulated_cluster.h"
 #include "simulation/simulated_worker.h"
@@ -121,6 +122,35 @@ TEST(GridChurnTest, LosesLessThanPlacementByRowsWhileMembersAreReplaced) {
   };
   EXPECT_LT(measure_ratio(kMemberCount, 5), 1.6);
   EXPECT_LT(measure_ratio(kMemberCount, 15), std::min(3.0, measure_ratio(1, 15)));
+}
+
+TEST(StreamingTest, LastsOnlyWhileMembersAreLostSoonAfterTheyJoin) {
+  // A member has 5 * 10^8 cells.
+  for (const auto& [interval, is_streaming] : {std::pair(0.7, true), std::pair(2.5, false)}) {
+    ChurningCluster cluster(create_options(0));
+    for (size_t index = 1; index < 5; ++index) {
+      EXPECT_EQ(estimate_streaming_duration(*cluster.get_latest_plan()) > 0, is_streaming && index > 2) << interval;
+      cluster.replace_member(index, Loss::kKill);
+      cluster.run_until_outcome(interval);
+    }
+    EXPECT_LT(estimate_streaming_duration(*cluster.get_latest_plan()), 4 * interval);
+    cluster.run_until_outcome(4);
+    cluster.replace_member(5, Loss::kKill);
+    cluster.run_until_outcome(0.5);
+    EXPECT_EQ(estimate_streaming_duration(*cluster.get_latest_plan()), 0);
+  }
+}
+
+// As the members of a job on S3 do while they load their blocks.
+TEST(StreamingTest, BeginsIfMembersAreLostWhileNoTileFinishes) {
+  ChurningCluster cluster(create_options(0));
+  cluster.run_until_outcome(1);
+  for (size_t machine = 0; machine < kMemberCount; ++machine) cluster.workers[machine]->blocking_end_time = HUGE_VAL;
+  cluster.start_churn(2.5, Loss::kKill);
+  cluster.run_until_outcome(4);
+  EXPECT_EQ(estimate_streaming_duration(*cluster.get_latest_plan()), 0);
+  cluster.run_until_outcome(10);
+  EXPECT_GT(estimate_streaming_duration(*cluster.get_latest_plan()), 0);
 }
 
 // A new member needs longer to load the job and prepare its rows than any epoch lasts.

@@ -169,6 +169,50 @@ TEST(GridTest, LeavesLocalBlocksWithASlowHolder) {
   EXPECT_EQ(cluster.built_row_count, 0);
 }
 
+// A preparation of about 60 s, with one tile for each column group.
+SimulationOptions create_preparation_options(bool has_spare_room = true) {
+  SimulationOptions options = create_options(21, has_spare_room, kColumnGroupCount);
+  options.tile_seconds *= 1.5;
+  options.moves_blocks = options.job.stores_blocks = true;
+  return options;
+}
+
+TEST(PreparationTest, StealsNothingAtEqualSpeeds) {
+  SimulatedCluster cluster(create_preparation_options());
+  measure_job(cluster);
+  EXPECT_EQ(cluster.stolen_task_count, 0);
+}
+
+// Such a member is not marked slow, as one that waits for its disk is not.
+TEST(PreparationTest, GivesWholeColumnGroupsOfASlowHolderToOthers) {
+  SimulatedCluster cluster(create_preparation_options());
+  cluster.workers[3]->work_factor = 4;
+  EXPECT_LT(measure_slowdown(cluster), 1.75);
+  EXPECT_EQ(cluster.store.plans.size(), 1);
+  EXPECT_EQ(get_built_fraction(cluster), 1);
+  for (const SimulatedDisk& disk : cluster.disks) {
+    EXPECT_LE(disk.size(), kColumnGroupCount / cluster.disks.size() + 2);
+    for (const auto& [group, rows] : disk) EXPECT_EQ(rows.size(), cluster.options.job.row_count);
+  }
+
+  SimulationOptions options = create_options(21, /*has_second_copies=*/true, kColumnGroupCount);
+  options.disks = cluster.disks;
+  SimulatedCluster search(options);
+  measure_job(search);
+  const Plan& plan = *search.get_latest_plan();
+  for (uint32_t group = 0; group < kColumnGroupCount; ++group) {
+    const Slot holder = plan.get_row_groups().find_holder(0, group).value();
+    EXPECT_TRUE(cluster.disks[plan.get_member(holder).incarnation() - 1].contains(group)) << group;
+  }
+}
+
+TEST(PreparationTest, WaitsForASlowHolderIfTheOthersLackRoom) {
+  SimulatedCluster cluster(create_preparation_options(/*has_spare_room=*/false));
+  cluster.workers[3]->work_factor = 4;
+  measure_job(cluster);
+  EXPECT_EQ(cluster.stolen_task_count, 0);
+}
+
 TEST(GridTest, ReturnsColumnGroupsToAWorkerThatRestartsWithItsDisk) {
   SimulationOptions options = prepare_blocks(create_options(48));
   options.job.step_count = 3;

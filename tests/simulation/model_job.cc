@@ -47,7 +47,10 @@ PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
   const double long_step_count = step_count - short_step_count;
   step.layout.progress_begin = static_cast<double>(decisions.size() - short_step_count) / long_step_count;
   step.layout.progress_end = step.layout.progress_begin + 1 / long_step_count;
-  for (TileLayout& tile : step.layout.tiles) tile.column_group = tile.group_index % column_group_count;
+  for (TileLayout& tile : step.layout.tiles) {
+    tile.column_group = tile.group_index % column_group_count;
+    tile.stores_blocks = stores_blocks;
+  }
   step.layout.shard_setup_cost = shard_setup_cost;
   return step;
 }

@@ -19,8 +19,9 @@ struct ModelJob {
   double shard_setup_cost = 0;
   uint32_t short_step_count = 0;  // These first steps have kShortStepTileCount tiles and no column groups.
   uint32_t column_group_count = kMaxColumnGroupCount;  // Unless group_count is less.
-  bool has_parts = false;   // Each step begins with a lookup, in which owners offer the state of the previous one.
+  bool has_parts = true;    // Each step begins with a lookup, in which owners offer the state of the previous one.
   double cached_share = 0;  // The probability that a member finds a part of a tile, or waits for another job.
+  bool stores_blocks = false;
   // A tile's parts are its sum and a further entry. The owner sets the third index if it has state.
   static constexpr uint32_t kSumPart = 0;
   static constexpr uint32_t kPartCount = 2;

@@ -63,16 +63,12 @@ TEST(MutationTest, FinishesExactlyWithAllChecks) {
 // Row coverage also rejects most sums of another plan. Here a restarted owner has the same rows as before but no
 // cached parents, so a late sum covers the right rows with the wrong meaning.
 void restart_owner_behind_slow_link() {
-  SimulatedCluster cluster({.machine_count = 4,
-                            .radix = 2,
-                            .window_tile_count = 32,
-                            .job = {.row_count = 4'000'000,
-                                    .step_count = 2,
-                                    .min_tile_count = 8,
-                                    .max_tile_count = 8,
-                                    .group_count = 4,
-                                    .has_parts = true},
-                            .replica_count = 1});
+  SimulatedCluster cluster(
+      {.machine_count = 4,
+       .radix = 2,
+       .window_tile_count = 32,
+       .job = {.row_count = 4'000'000, .step_count = 2, .min_tile_count = 8, .max_tile_count = 8, .group_count = 4},
+       .replica_count = 1});
   const auto is_counting_second_step = [&] {
     const Participant* participant = cluster.workers[2]->get_participant();
     return participant != nullptr && participant->get_state().history.get_step_index() == 1 &&

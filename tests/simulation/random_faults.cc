@@ -89,7 +89,6 @@ SimulationOptions create_random_options(uint64_t seed) {
 }
 
 bool run_with_random_faults(SimulationOptions options, bool loses_plans) {
-  options.job.has_parts = true;
   SimulatedCluster cluster(options);
   const auto machine_count = static_cast<double>(options.machine_count);
   const auto draw_probability = [&cluster](double limit) {

@@ -149,10 +149,15 @@ TEST(StealingTest, BalancesAStepThatFitsInTheCreditWindow) {
 }
 
 TEST(StealingTest, FollowsSpeedsThatChangeWithinAStep) {
-  SimulatedCluster cluster(create_options(49));
-  alternate_speeds(cluster);
-  EXPECT_LT(measure_lost_time(cluster), 3);
-  EXPECT_EQ(cluster.store.plans.size(), 1);
+  constexpr uint64_t kSeedCount = 8;  // One draw of the speeds loses 1.3 to 4.6 s.
+  Seconds lost_time = 0;
+  for (SimulationOptions options = create_options(49); options.seed < kSeedCount; ++options.seed) {
+    SimulatedCluster cluster(options);
+    alternate_speeds(cluster);
+    lost_time += measure_lost_time(cluster);
+    EXPECT_EQ(cluster.store.plans.size(), 1);
+  }
+  EXPECT_LT(lost_time / kSeedCount, 3);
 }
 
 TEST(StealingTest, FinishesInTheNextEpochAfterTasksWereStolen) {

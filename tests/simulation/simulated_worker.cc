@@ -415,6 +415,7 @@ void SimulatedWorker::perform_action(const LoadStoreSnapshot& action) {
       if (snapshot->latest_plan) snapshot->overdue_workers = cluster.list_overdue_workers();
       snapshot->has_crashed_reader = cluster.options.has_crashed_reader;
       snapshot->job.set_row_count(cluster.options.job.row_count);
+      snapshot->job.set_column_count(1);
       snapshot->job.set_requested_worker_count(cluster.options.member_count != 0 ? cluster.options.member_count
                                                                                  : cluster.options.machine_count);
       cluster.options.job.summarize_columns(snapshot->job);

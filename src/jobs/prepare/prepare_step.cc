@@ -15,8 +15,8 @@
 #include "input/dataset.h"
 #include "input/io/read_statistics.h"
 #include "jobs/apply/output_timeout.h"
-#include "model/constraint_settings.h"
 #include "model/job.h"
+#include "model/score_columns.h"
 #include "shard/block_transfer.h"
 #include "shard/column_sums.h"
 #include "step/counter_step.h"
@@ -48,7 +48,7 @@ std::vector<PrepareTile> plan_prepare_tiles(const JobContext& context, ColumnSpa
       if (index % kMaxTileColumnCount == 0) {
         tiles.push_back({.layout = {.group_index = static_cast<uint32_t>(tiles.size()),
                                     .partial_bytes = kPartialBytes,
-                                    .is_stealable = false,
+                                    .stores_blocks = true,
                                     .column_group = group,
                                     .is_second_copy = is_second_copy}});
       }
@@ -60,12 +60,10 @@ std::vector<PrepareTile> plan_prepare_tiles(const JobContext& context, ColumnSpa
 
 // Searches count these columns in steps of their own, in which each member counts its own rows.
 PrepareTile plan_score_tile(const Job& job, ColumnSpan columns) {
-  const Settings& settings = job.settings;
+  const std::set<std::string> names = list_score_columns(job.settings);
   PrepareTile tile{.layout = {.partial_bytes = kPartialBytes, .is_stealable = false, .is_second_copy = true}};
-  std::ranges::copy_if(columns, std::back_inserter(tile.columns), [&](const ManifestColumn* column) {
-    return column->name == get_constraint_score(settings) || column->name == get_rate_column(settings) ||
-           std::ranges::count(settings.cutoffs, column->name, &CutoffSettings::score) > 0;
-  });
+  std::ranges::copy_if(columns, std::back_inserter(tile.columns),
+                       [&](const ManifestColumn* column) { return names.contains(column->name); });
   return tile;
 }
 
@@ -77,11 +75,18 @@ void run_uploads(const std::string& uri, const Volume& volume, const std::vector
   IoTaskRunner().run_parallel(uploads.size(), [&](size_t index) { uploads[index](); });
 }
 
-void store_column_sums(const BinSource& source, const ColumnSums* column_sums, RowRange shard,
-                       const PrepareTile& tile) {
+void store_column_sums(const BinSource& source, const BlockTransfer& transfer, const ColumnSums* column_sums,
+                       RowRange shard, const PrepareTile& tile) {
   const auto has_blocks = [&](const ManifestColumn* column) { return source.has_blocks(shard, *column); };
-  if (column_sums != nullptr && std::ranges::all_of(tile.columns, has_blocks))
+  if (column_sums == nullptr || !std::ranges::all_of(tile.columns, has_blocks)) return;
+  try {
     std::ignore = column_sums->compute_sums(shard, tile.columns);
+  } catch (const StepCancelledError&) {
+    throw;
+  } catch (const Error& error) {
+    // A block was evicted or the anchors are late, and this worker has no file to fall back on. A search can sum them.
+    if (error.get_kind() != ErrorKind::kUnavailable || !transfer.needs_transfer(shard)) throw;
+  }
 }
 
 bool takes_second_copy(JobBlocks& blocks, RowRange shard) {
@@ -97,6 +102,7 @@ class PrepareBuilder final : public PartialBuilder {
       : source_(source),
         blocks_(*source.get_context().blocks),
         tile_(tile),
+        transfer_(transfer),
         fetcher_(transfer, tile.columns),
         column_sums_(column_sums),
         archive_(archive),
@@ -127,7 +133,7 @@ class PrepareBuilder final : public PartialBuilder {
       if (block.key.column_group != kNoColumnGroup || tile_.layout.group_index == 0)
         counted_blocks_.push_back(std::move(block));
     }
-    store_column_sums(source_, column_sums_, shard, tile_);
+    store_column_sums(source_, transfer_, column_sums_, shard, tile_);
     return std::nullopt;
   }
 
@@ -183,6 +189,7 @@ class PrepareBuilder final : public PartialBuilder {
   const BinSource& source_;
   JobBlocks& blocks_;
   const PrepareTile& tile_;
+  const BlockTransfer& transfer_;
   BlockFetcher fetcher_;
   const ColumnSums* column_sums_;
   BlockArchive* archive_;
@@ -209,7 +216,7 @@ class SecondCopyBuilder final : public PartialBuilder {
 
   std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) override {
     has_shards_ = true;
-    blocks_.retain_group(*tile_.layout.column_group);
+    if (tile_.layout.column_group) blocks_.retain_group(*tile_.layout.column_group);
     if (!takes_second_copy(blocks_, shard)) return std::nullopt;
     fetcher_.request_blocks(shard, next_shard);
     JobBlocks::record_blocks(/*keeps_contents=*/false, [&] {
@@ -220,7 +227,7 @@ class SecondCopyBuilder final : public PartialBuilder {
           source_.prepare_blocks(shard, *column);
       }
     });
-    store_column_sums(source_, column_sums_, shard, tile_);
+    store_column_sums(source_, transfer_, column_sums_, shard, tile_);
     return std::nullopt;
   }
 
@@ -238,28 +245,6 @@ class SecondCopyBuilder final : public PartialBuilder {
   BlockFetcher fetcher_;
   const ColumnSums* column_sums_;
   bool has_shards_ = false;
-};
-
-// Builds the blocks of a member's own rows, as far as it has room.
-class OwnRowsBuilder final : public PartialBuilder {
- public:
-  OwnRowsBuilder(const BinSource& source, const PrepareTile& tile) : source_(source), tile_(tile) {}
-
-  std::optional<Bytes> add_shard(RowRange shard, RowRange /*next_shard*/) override {
-    const JobContext& context = source_.get_context();
-    for (const ManifestColumn* column : tile_.columns) {
-      if (!takes_second_copy(*context.blocks, shard)) break;
-      JobBlocks::record_blocks(/*keeps_contents=*/false, [&] { source_.prepare_blocks(shard, *column); });
-    }
-    context.blocks->wait_for_writes();
-    return encode_totals({});
-  }
-
-  std::optional<Bytes> flush() override { return std::nullopt; }
-
- private:
-  const BinSource& source_;
-  const PrepareTile& tile_;
 };
 
 class PrepareStep final : public Step {
@@ -292,8 +277,7 @@ class PrepareStep final : public Step {
 
   std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) override {
     const PrepareTile& tile = tiles_.at(task.tile_index);
-    const ColumnSums* column_sums = column_sums_ ? &*column_sums_ : nullptr;
-    if (!tile.layout.column_group) return std::make_unique<OwnRowsBuilder>(source_, tile);
+    const ColumnSums* column_sums = column_sums_ && tile.layout.column_group ? &*column_sums_ : nullptr;
     if (tile.layout.is_second_copy) return std::make_unique<SecondCopyBuilder>(source_, transfer_, column_sums, tile);
     return std::make_unique<PrepareBuilder>(source_, transfer_, column_sums, tile, archive_.get(), archive_uri_);
   }

@@ -102,6 +102,7 @@ struct BeginEpoch {
   PlanPointer plan;
   Slot slot = 0;
   std::vector<RowRange> shards;  // Of this member's rows.
+  double streaming_seconds = 0;  // See estimate_streaming_duration.
 };
 
 // This worker is no longer a member, so its tasks of earlier epochs may be dropped.

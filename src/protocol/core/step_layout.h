@@ -25,8 +25,9 @@ struct TileLayout {
   uint32_t group_index = 0;
   // Estimated size of one worker's encoded partial sum. Flow control charges this many bytes of credit for the tile.
   uint64_t partial_bytes = 0;
-  // False if a task costs much more without what its member has kept, or is meant to leave blocks with that member.
-  bool is_stealable = true;
+  bool is_stealable = true;  // False if a task costs much more without what its member has kept.
+  // The task's purpose is to leave blocks with a member. So it is stolen only whole, and from a holder far behind.
+  bool stores_blocks = false;
   // If set, the column group's holder in each row group counts the tile over all of that group's rows (see RowGroups).
   // Otherwise each member counts its own rows.
   std::optional<uint32_t> column_group;

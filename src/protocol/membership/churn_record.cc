@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace exactsplit {
+namespace {
+
+Seconds get_typical_interval(const wire::ChurnRecord& record) {
+  return std::max(record.departure_interval(), record.previous_departure_interval());
+}
+
+// Returns the time for which the departures count as continuing without another one.
+Seconds get_remaining_churn_time(const wire::ChurnRecord& record) {
+  constexpr double kAwaitedIntervalCount = 3;
+  return std::max(0.0, kAwaitedIntervalCount * get_typical_interval(record) - record.seconds_since_departure());
+}
+
+}  // namespace
 
 wire::ChurnRecord update_churn_record(const PlanRequest& request, MemberChanges changes) {
   if (!request.previous || request.previous->is_suspended()) return {};
@@ -18,9 +31,17 @@ wire::ChurnRecord update_churn_record(const PlanRequest& request, MemberChanges 
   const Seconds previous_interval = record.departure_interval();
   if (record.has_seconds_since_departure()) {
     record.set_seconds_since_departure(record.seconds_since_departure() + request.previous_age);
-    if (changes.departed_count != 0) record.set_departure_interval(record.seconds_since_departure());
+    if (get_remaining_churn_time(record) == 0) record.clear_has_stalled();
+    if (changes.departed_count != 0) {
+      record.set_previous_departure_interval(previous_interval);
+      record.set_departure_interval(record.seconds_since_departure());
+    }
   }
   if (changes.departed_count != 0) record.set_seconds_since_departure(0);
+
+  constexpr size_t kMinStalledEpochCount = 4;
+  if (record.stalled_epoch_count() >= std::max(kMinStalledEpochCount, request.previous->get_member_count() / 2))
+    record.set_has_stalled(true);
 
   // A join counts as slow only against the present rate of departures.
   if (record.has_new_members()) {
@@ -41,6 +62,20 @@ wire::ChurnRecord update_churn_record(const PlanRequest& request, MemberChanges 
 bool expects_departure(const Plan& plan, Seconds age) {
   const wire::ChurnRecord& record = plan.get_content().churn();
   return record.seconds_since_departure() + age < 2 * record.departure_interval();
+}
+
+Seconds estimate_streaming_duration(const Plan& plan) {
+  // For each cell of a thread: the time of about six passes over the input. Building a block costs about as much as
+  // two of its reads save, and a member builds its blocks in the first half of its life.
+  constexpr Seconds kMinLifetimePerCell = 18e-9;
+  const wire::Plan& content = plan.get_content();
+  const wire::ChurnRecord& record = content.churn();
+  const wire::JobSummary& job = content.job();
+  const double member_count = static_cast<double>(plan.get_member_count() + content.unreplaced_member_count());
+  const double thread_cell_count = static_cast<double>(job.row_count()) * job.column_count() / member_count /
+                                   std::max(1U, content.initial_capacity().thread_count());
+  const bool is_lifetime_short = member_count * get_typical_interval(record) < kMinLifetimePerCell * thread_cell_count;
+  return is_lifetime_short || record.has_stalled() ? get_remaining_churn_time(record) : 0;
 }
 
 bool expects_silent_loss(const Plan& plan, Seconds age, const Timeouts& timeouts) {

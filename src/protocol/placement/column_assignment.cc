@@ -36,7 +36,7 @@ class ColumnDealer {
   wire::RowGroup deal_groups(std::string_view aligned_holders) {
     add_warm_groups(aligned_holders);
     add_cold_groups();
-    for (size_t count = 0; count < 2 * groups_.size() && try_relieve_last_holder();) ++count;
+    balance_loads();
     wire::RowGroup row_group;
     std::string& encoded = *row_group.mutable_holders() = std::string(group_sizes_.size(), '\0');
     for (const size_t offset : offsets_) {
@@ -122,6 +122,28 @@ class ColumnDealer {
     if (!holders_[offset].takes_cold_groups || (holders_[donor].keeps_warm_groups && is_warm(donor, group)))
       return false;
     return count_free_columns(offset) >= get_size(group) || count_free_columns(donor) < 0;
+  }
+
+  [[nodiscard]] size_t count_cold_groups() const {
+    size_t count = 0;
+    for (const size_t offset : offsets_)
+      count += std::ranges::count_if(held_groups_[offset], [&](size_t group) { return !is_warm(offset, group); });
+    return count;
+  }
+
+  // Moves that build more blocks are undone if they leave another holder as late as the last one was.
+  void balance_loads() {
+    double best_load = HUGE_VAL;
+    size_t best_cold_count = 0;
+    std::vector<std::vector<size_t>> best_groups;
+    size_t move_count = 0;
+    do {
+      if (std::ranges::max(loads_) >= best_load && count_cold_groups() > best_cold_count) continue;
+      best_load = std::ranges::max(loads_);
+      best_cold_count = count_cold_groups();
+      best_groups = held_groups_;
+    } while (move_count++ < 2 * groups_.size() && try_relieve_last_holder());
+    held_groups_ = std::move(best_groups);
   }
 
   // Among equal moves it makes that of the last group, whose tiles a running step is least likely to have finished.

@@ -86,6 +86,19 @@ CountingTask StealHandler::split_task(const CountingTask& task, Slot thief, doub
   return part;
 }
 
+// The thief will count the column group in every search, so it gets one only if this member is slower by several tasks.
+// The plan has made it a second holder as far as it has room, and it uses that room instead.
+bool StealHandler::may_store_blocks(Slot thief, const wire::StealRequest& request, Seconds thief_time,
+                                    Seconds lead) const {
+  const Plan& plan = schedule_.links.get_plan();
+  uint64_t spare_group_count = 0;
+  for (int group = 0; group < std::ssize(plan.get_content().job().column_groups()); ++group)
+    spare_group_count += plan.get_row_groups().find_second_holder(thief, group) == thief ? 1 : 0;
+  return request.has_built_blocks() &&
+         request.cold_row_count() < spare_group_count * schedule_.grid_row.get_row_group_input().size() &&
+         lead >= 2 * thief_time + schedule_.links.get_timeouts().failure;
+}
+
 // The thief gets at most half of the tasks by which it leads, and only whole ones while it has others. It gets tasks
 // whose blocks only this member has if it is idle, and still finishes first.
 std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::StealRequest& request,
@@ -120,7 +133,14 @@ std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::Ste
     if (!takes_cold_tasks && !(group && stored_groups[*group % kMaxColumnGroupCount])) continue;
     const double thief_cost = tasks_.estimate_cost(part, stored_groups);
     const Seconds thief_time = thief_cost * thief_row_duration;
-    if (thief_cost <= tasks_.estimate_own_cost(part)) {
+    if (schedule_.tiles[task.position].layout.stores_blocks) {
+      // A thief with the blocks is their other holder.
+      const bool adds_copy = !stored_groups[group.value() % kMaxColumnGroupCount];
+      if (is_idle && is_in_row_group && adds_copy && part.rows == task.rows &&
+          may_store_blocks(thief, request, thief_time, lead)) {
+        return {task};
+      }
+    } else if (thief_cost <= tasks_.estimate_own_cost(part)) {
       if (cheap_budget < thief_time) continue;
       cheap_budget -= thief_time;
       selected.push_back(std::move(part));

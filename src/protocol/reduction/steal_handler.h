@@ -27,6 +27,9 @@ class StealHandler {
   [[nodiscard]] bool may_read_shard(Slot thief, RowRange shard) const;
   // Returns the first shards of `task` in the thief's order, with about `fraction` of its rows.
   [[nodiscard]] CountingTask split_task(const CountingTask& task, Slot thief, double fraction) const;
+  // Returns whether the thief may take a task with TileLayout::stores_blocks, which takes it `thief_time`.
+  [[nodiscard]] bool may_store_blocks(Slot thief, const wire::StealRequest& request, Seconds thief_time,
+                                      Seconds lead) const;
   [[nodiscard]] std::vector<CountingTask> select_tasks(Slot thief, const wire::StealRequest& request,
                                                        const RangeSet& rows) const;
 

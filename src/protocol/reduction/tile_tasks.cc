@@ -68,7 +68,7 @@ bool TileTasks::should_move_tile(const CountingTask& task, Slot thief) const {
   const TileLayout& tile = schedule_.tiles.at(task.position).layout;
   return schedule_.links.get_plan().get_content().job().keeps_blocks() && is_held(tile).has_value() &&
          schedule_.grid_row.is_in_row_group(thief) && task.rows == schedule_.grid_row.get_row_group_input() &&
-         tile_counts_.at(tile.get_group_key()) == 1 && lacks_blocks(task);
+         !tile.stores_blocks && tile_counts_.at(tile.get_group_key()) == 1 && lacks_blocks(task);
 }
 
 void TileTasks::record_moved_tile(size_t position, bool is_thief) {
@@ -82,7 +82,8 @@ size_t TileTasks::get_lowest_position() const {
 }
 
 bool TileTasks::is_stealable(const CountingTask& task) const {
-  return schedule_.tiles[task.position].layout.is_stealable;
+  const TileLayout& tile = schedule_.tiles[task.position].layout;
+  return tile.is_stealable && (task.is_shared || !tile.stores_blocks);
 }
 
 bool TileTasks::has_free_capacity(Seconds lookahead) const {
@@ -148,6 +149,7 @@ PartialSums TileTasks::finish_task(TileComputed result) {
   const size_t position = *schedule_.find_position(result.tile_index);
   for (const RowRange shard : result.shards) sums.rows.insert(shard);
   const double cost = estimate_own_cost({position, sums.rows});
+  has_built_blocks_ |= lacks_blocks({position, sums.rows});
   running_cost_ -= cost;
   running_shard_count_ -= result.shards.size();
   charged_bytes_ -= estimate_result_size(position);

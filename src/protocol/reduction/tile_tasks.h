@@ -71,6 +71,8 @@ class TileTasks {
   [[nodiscard]] bool lacks_blocks(const CountingTask& task) const {
     return estimate_own_cost(task) == estimate_cost(task, {});
   }
+  // Returns whether a task that lacked its blocks has finished.
+  [[nodiscard]] bool has_built_blocks() const { return has_built_blocks_; }
   // Returns the estimated time of the stealable tasks before `end_position`.
   [[nodiscard]] Seconds estimate_duration(size_t end_position) const;
   // Returns the estimated time until the running tasks have finished.
@@ -94,6 +96,7 @@ class TileTasks {
   uint64_t charged_bytes_ = 0;                // Includes estimates for the running tasks.
   size_t charged_result_count_ = 0;
   std::multiset<size_t> running_positions_;
+  bool has_built_blocks_ = false;
   double running_cost_ = 0;
   size_t running_shard_count_ = 0;
   Seconds seconds_since_completion_ = 0;  // In which a task was running.

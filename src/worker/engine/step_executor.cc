@@ -171,6 +171,7 @@ void StepExecutor::start_action(const BeginEpoch& action) {
   constexpr size_t kMaxShardCount = size_t{1} << 14;
   const auto shards = std::span(action.shards).first(std::min(action.shards.size(), kMaxShardCount));
   epoch_ = {action.plan, action.slot, {shards.begin(), shards.end()}};
+  loader_->get_blocks().start_streaming(action.streaming_seconds);
   is_cold_ = action.plan->get_member(action.slot).is_cold();
   if (const auto& s3_client = resources_.options.storage.s3_client)
     request_rate_share_ = s3_client->divide_request_rate(action.plan->get_member_count());
@@ -273,7 +274,9 @@ void StepExecutor::start_action(AnnounceTiles action) {
   };
   const Dataset& dataset = *context_->dataset;
   const auto& [tile_indices, shards, shared_tiles] = *announcement_;
-  const auto* loading = dataset.is_remote() ? dynamic_cast<const BlockLoading*>(step_.get()) : nullptr;
+  // A loader finishes no tile until it has built all of its blocks, which may outlast the member.
+  const bool may_load = dataset.is_remote() && !loader_->get_blocks().is_streaming();
+  const auto* loading = may_load ? dynamic_cast<const BlockLoading*>(step_.get()) : nullptr;
   replace_read_plan(std::make_shared<ReadPlan>(dataset, tile_indices.size() * shard_count, list_task_reads),
                     loading != nullptr
                         ? std::make_shared<BlockLoader>(dataset, *loading, tile_indices, shards, list_reads)
