@@ -4,6 +4,7 @@
 
 #include "input/csv/decoded_file.h"
 #include "input/csv/gzip_index.h"
+#include "input/paths/compression_extensions.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -22,13 +23,8 @@ struct FileType {
 
 FileType get_file_type(const FileReader& reader) {
   const std::filesystem::path name = convert_to_lower_case(reader.get_uri());
-  for (const FileType& type : {FileType{".gz", Compression::GZIP},
-                               {".bz2", Compression::BZ2},
-                               {".zst", Compression::ZSTD},
-                               {".lz4", Compression::LZ4_FRAME},
-                               {".br", Compression::BROTLI}}) {
-    if (name.extension() == type.extension) return {name.stem().extension(), type.compression};
-  }
+  const CompressionExtension* compression = find_compression_extension(name.extension().native());
+  if (compression != nullptr && compression->csv_codec) return {name.stem().extension(), *compression->csv_codec};
   return {name.extension()};
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "input/paths/compression_extensions.h"
 #include "input/paths/name_pattern.h"
 #include "input/paths/path_pattern.h"
 #include "input/tables/directory_markers.h"
@@ -29,11 +30,7 @@ bool is_output_marker(std::string_view uri) { return get_name(uri) == "_JOB"; }
 bool has_data_extension(std::string_view uri) {
   std::string name(get_name(uri));
   std::ranges::transform(name, name.begin(), [](unsigned char character) { return std::tolower(character); });
-  // Includes codecs that the CSV reader lacks: such a file is still data, and Parquet files are named after theirs.
-  constexpr std::array kCompressionExtensions = {".gz", ".gzip",   ".bz2",    ".zst",     ".zstd", ".lz4", ".lzo",
-                                                 ".br", ".brotli", ".snappy", ".deflate", ".xz",   ".zip"};
-  if (const std::string_view last = get_extension(name);
-      std::ranges::find(kCompressionExtensions, last) != kCompressionExtensions.end())
+  if (const std::string_view last = get_extension(name); find_compression_extension(last) != nullptr)
     name.erase(name.size() - last.size());
   const std::string_view extension = get_extension(name);
   return extension == ".parquet" || extension == ".csv" || extension == ".tsv";
