@@ -20,9 +20,8 @@ both read the batch at their boundary. Smaller batches would reduce that, but 60
 |---|---|---|
 | 4,000 files of 2,004 columns, 4 workers: footer reads, CPU seconds | 2.00 times, 6.4 | 1.03 times, 1.8 |
 | 200,000 files of 4 columns, 2 workers: seconds, peak | 21.2, 0.57 GiB | 19.3, 0.39 GiB |
-| 1,000,000 such files | Not run | 99 s, 1.69 GiB, and refused below `--memory-limit 3356MiB` |
 
-Narrow files have no batches: their footers cost less than the `open` that the job needs anyway.
+Narrow files have no stored batches: their footers cost less than the `open` that the job needs anyway.
 
 **Large footers.** A footer over 1 MiB now reserves its memory, as a CSV block does. 32 concurrent ones of 5 MB exceeded a limit of 128 MiB.
 

@@ -1,5 +1,7 @@
 #include "input/dataset.h"
 
+#include <fmt/compile.h>
+
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -18,6 +20,7 @@
 #include "input/cells/typed_sink.h"
 #include "input/csv/csv_source.h"
 #include "input/inspection/file_inspection.h"
+#include "input/inventory/content_digest.h"
 #include "input/inventory/partition_columns.h"
 #include "input/inventory/pinned_files.h"
 #include "input/inventory/table_encoding.h"
@@ -131,11 +134,13 @@ class Dataset::Implementation {
     if (settings.treatment.strata) category_names_.insert(*settings.treatment.strata);
     for (const FilterCondition& condition : job.settings.filter) filter_names_.insert(condition.column);
     std::set<std::vector<std::string>> empty_schemas;
+    std::string_view directory;
+    first_rows_.reserve(inventory_->files.size() + 1);
     for (const InputFile& file : inventory_->files) {
       first_rows_.push_back(first_rows_.back() + file.row_count);
       is_remote_ = is_remote_ || file.uri.starts_with(kS3Scheme);
-      sources_.push_back(select_source(file));
-      if (!job.input.is_unchecked_replay() && !inventory_->table) {
+      const bool is_new_directory = std::exchange(directory, get_directory(file.uri)) != get_directory(file.uri);
+      if (is_new_directory && !job.input.is_unchecked_replay() && !inventory_->table) {
         for (PartitionColumn& partition : parse_partition_columns(file.uri))
           checked_partition_names_.insert(std::move(partition.name));
       }
@@ -150,6 +155,7 @@ class Dataset::Implementation {
  private:
   friend class Dataset;
 
+  // Returns null for Parquet.
   ColumnSource* select_source(const InputFile& file) {
     if (file.csv) return &csv_source_;
     return file.uri.starts_with(kSyntheticScheme) ? &synthetic_source_ : nullptr;
@@ -237,20 +243,25 @@ class Dataset::Implementation {
 
   [[nodiscard]] RowIdentity compute_identity(RowRange rows) {
     RowIdentity identity{.row_count = rows.size()};
-    ByteWriter writer;
-    for (const FileSlice& slice : split_rows(rows)) {
+    const std::vector<FileSlice> slices = split_rows(rows);
+    identity.segments.reserve(slices.size());
+    ContentHasher hasher;
+    FileEntryWriter entry_writer;
+    std::optional<std::string_view> directory;
+    Bytes columns = schema_digest_;
+    Bytes entry;
+    for (const FileSlice& slice : slices) {
       const InputFile& file = inventory_->files[slice.file_index];
-      const std::string digest =
-          compute_sha256(files_.get_identity(slice.file_index) +
-                         (inventory_->table ? schema_digest_ : partition_values_.encode_texts(file.uri)));
-      FileSegment segment{.file_checksum = compute_file_checksum(file), .rows = slice.rows};
-      digest.copy(segment.file_digest.data(), segment.file_digest.size());
-      identity.segments.push_back(segment);
-      writer.write_string(digest);
-      writer.write_varint(slice.rows.begin);
-      writer.write_varint(slice.rows.end);
+      if (!inventory_->table && std::exchange(directory, get_directory(file.uri)) != get_directory(file.uri))
+        columns = partition_values_.encode_texts(file.uri);
+      identity.segments.push_back({.file_checksum = compute_file_checksum(file), .rows = slice.rows});
+      entry.clear();
+      files_.append_identity(slice.file_index, entry_writer, entry);
+      fmt::format_to(std::back_inserter(entry), FMT_COMPILE(",{},{},{}:"), slice.rows.begin, slice.rows.end,
+                     columns.size());
+      hasher.append_bytes(entry += columns);
     }
-    identity.digest = compute_sha256(writer.take_bytes());
+    identity.digest = hasher.finish_digest().substr(kDigestPrefix.size());
     return identity;
   }
 
@@ -317,7 +328,7 @@ class Dataset::Implementation {
     const auto read = parquet_source_.start_read({column_name, rows}, slices);
     try {
       for (const FileSlice& slice : slices) {
-        ColumnSource* source = sources_[slice.file_index];
+        ColumnSource* source = select_source(inventory_->files[slice.file_index]);
         const uint64_t offset = first_rows_[slice.file_index] + slice.rows.begin - rows.begin;
         const auto* filtered_rows = is_ignored.target<FilteredRows>();
         const std::span<const uint8_t> classes = filtered_rows != nullptr && filtered_rows->skips_row_groups
@@ -372,7 +383,6 @@ class Dataset::Implementation {
   bool ignores_uncounted_files_;
   bool is_remote_ = false;
   std::vector<uint64_t> first_rows_ = {0};  // For each file, and then the row count.
-  std::vector<ColumnSource*> sources_;      // For each file. Null for Parquet.
   // The files without rows. Of unpartitioned files with equal columns, only the first.
   std::vector<std::pair<const InputFile*, ColumnNames>> empty_files_;
   std::shared_mutex identity_mutex_;
@@ -593,7 +603,7 @@ StoredType Dataset::find_stored_type(const std::string& column_name, uint64_t ro
 void Dataset::check_versions(RowRange rows) const {
   std::vector<FileSlice> slices = implementation_->split_rows(rows);
   PinnedFiles& files = implementation_->files_;
-  std::erase_if(slices, [&](const FileSlice& slice) { return files.is_version_confirmed(slice.file_index); });
+  std::erase_if(slices, [&](const FileSlice& slice) { return files.take_version_confirmation(slice.file_index); });
   const auto check_version = [&](size_t index) { files.check_version(slices[index].file_index); };
   if (is_remote()) {
     const InputWaitScope scope;

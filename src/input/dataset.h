@@ -126,7 +126,8 @@ class Dataset {
   // Changes only time.
   void record_filtered_rows(RowRange rows, std::span<const uint8_t> classes) const;
 
-  // Throws as a read of `rows` would if a file has changed or is unreachable. Costs one stat a file.
+  // Throws as a read of `rows` would if a file has changed or is unreachable. Costs one stat a file, unless
+  // a read has had to reopen it since the previous call.
   // An S3 object costs one HEAD request in the dataset's lifetime, or none after a read.
   void check_versions(RowRange rows) const;
 

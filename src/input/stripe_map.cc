@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/hash.h"
+#include "input/paths/file_uri.h"
 
 namespace exactsplit {
 namespace {
@@ -18,8 +19,6 @@ struct Boundary {
   uint64_t row = 0;
   uint64_t rank = 0;
 };
-
-std::string_view get_directory(std::string_view uri) { return uri.substr(0, uri.rfind('/')); }
 
 bool is_same_partition(const InputFile& left, const InputFile& right) {
   return get_directory(left.uri) == get_directory(right.uri) && left.constants == right.constants;

@@ -2,7 +2,6 @@
 
 #include "common/error.h"
 #include "model/json_field.h"
-#include "model/json_stream.h"
 
 namespace exactsplit {
 namespace {
@@ -15,8 +14,7 @@ constexpr size_t kMaxNestingDepth = 32;
 // integer are visible.
 class DocumentBuilder final : public Json::json_sax_t {
  public:
-  DocumentBuilder(std::string_view document_name, const StreamedArray& array)
-      : document_name_(document_name), array_(array) {}
+  explicit DocumentBuilder(std::string_view document_name) : document_name_(document_name) {}
 
   Json take_document() { return std::move(document_); }
 
@@ -55,7 +53,6 @@ class DocumentBuilder final : public Json::json_sax_t {
   struct OpenContainer {
     Json* value = nullptr;
     std::string current_key;
-    size_t consumed_count = 0;
   };
 
   Json& create_slot() {
@@ -81,27 +78,18 @@ class DocumentBuilder final : public Json::json_sax_t {
 
   bool close_container() {
     containers_.pop_back();
-    if (array_.consume_element && containers_.size() == 2 && containers_[0].current_key == array_.key &&
-        containers_[1].value->is_array()) {
-      auto& elements = containers_[1].value->get_ref<Json::array_t&>();
-      array_.consume_element(elements.back());
-      elements.pop_back();
-      ++containers_[1].consumed_count;
-    }
     return true;
   }
 
   [[nodiscard]] std::string build_path() const {
     std::string path = "$";
-    for (const auto& [value, key, consumed_count] : containers_) {
-      path = value->is_array() ? fmt::format("{}[{}]", path, consumed_count + value->size() - 1)
-                               : append_json_key(path, key);
+    for (const auto& [value, key] : containers_) {
+      path = value->is_array() ? fmt::format("{}[{}]", path, value->size() - 1) : append_json_key(path, key);
     }
     return path;
   }
 
   std::string_view document_name_;
-  const StreamedArray& array_;
   Json document_;
   std::vector<OpenContainer> containers_;
 };
@@ -109,15 +97,11 @@ class DocumentBuilder final : public Json::json_sax_t {
 }  // namespace
 
 nlohmann::json parse_strict_json(std::string_view text, std::string_view document_name) {
-  return parse_strict_json(text, document_name, {});
-}
-
-nlohmann::json parse_strict_json(std::string_view text, std::string_view document_name, const StreamedArray& array) {
   // The parser would treat a NUL byte as the end of the input.
   if (const size_t offset = text.find('\0'); offset != std::string_view::npos) {
     throw_refused("invalid {}: cannot parse JSON: NUL byte at offset {}; expected UTF-8", document_name, offset);
   }
-  DocumentBuilder builder(document_name, array);
+  DocumentBuilder builder(document_name);
   Json::sax_parse(text, &builder);
   return builder.take_document();
 }

@@ -30,6 +30,18 @@ bool try_put_small_content(Store& store, const std::string& key, ByteView bytes,
   return bytes.size() <= kMaxSmallContentSize && store.try_put_content(key, encode_object(bytes, format_version));
 }
 
+// As has_content, with the memory of one chunk.
+bool has_large_content(Store& store, const std::string& key, ByteView bytes) {
+  constexpr size_t kChunkSize = size_t{4} << 20;
+  try {
+    const std::optional<VerifiedObject> object = verify_object(store, key, kChunkSize);
+    return object && object->size == bytes.size() && object->checksum == compute_checksum(bytes, object->checksum_seed);
+  } catch (const Error& error) {
+    if (error.get_cause() == ErrorCause::kNewerFormat) throw;
+    return false;
+  }
+}
+
 // Returns whether the object at `key` has the size and the checksum of `other`, by its header.
 bool has_header_of(Store& store, const std::string& key, const VerifiedObject& other) {
   const std::optional<EncodedObject> object = store.open_encoded_object(key, ReadBarrier::kNone);
@@ -71,12 +83,27 @@ void put_content_without_barrier(Store& store, const std::string& key, ByteView 
   if (!try_put_small_content(store, key, bytes, format_version)) put_content_object(store, key, bytes, format_version);
 }
 
+Bytes put_moved_content(Store& store, const std::string& key, Bytes bytes, uint32_t format_version) {
+  if (try_put_small_content(store, key, bytes, format_version)) return bytes;
+  const size_t size = bytes.size();
+  Bytes object = encode_object_in_place(std::move(bytes), format_version);
+  if (!store.put_encoded_object(key, object, PutMode::kIfAbsent) &&
+      !has_large_content(store, key, ByteView(object).substr(object.size() - size)))
+    store.put_encoded_object(key, object, PutMode::kReplace);
+  object.erase(0, object.size() - size);
+  return object;
+}
+
+bool try_retain_small_content(Store& store, const std::string& key, ByteView bytes) {
+  return try_put_small_content(store, kRetainedPrefix + key, bytes, 1);
+}
+
 void retain_content_object(Store& store, const std::string& key, const std::optional<VerifiedObject>& verified_copy) {
   const std::string copy_key = kRetainedPrefix + key;
   if (verified_copy && verified_copy->key == copy_key && has_header_of(store, key, *verified_copy)) return;
   for (const PutMode mode : {PutMode::kIfAbsent, PutMode::kReplace}) {
     std::optional<Bytes> bytes = store.get_without_barrier(key);
-    if (!bytes || (mode == PutMode::kIfAbsent && try_put_small_content(store, copy_key, *bytes, 1))) return;
+    if (!bytes || (mode == PutMode::kIfAbsent && try_retain_small_content(store, key, *bytes))) return;
     const uint64_t checksum = compute_checksum(*bytes);
     if (store.put_encoded_object(copy_key, encode_object_in_place(std::move(*bytes)), mode)) return;
     if (has_content(store, copy_key, [&](ByteView stored) { return compute_checksum(stored) == checksum; })) return;

@@ -33,10 +33,17 @@ void put_content_object(Store& store, const std::string& key, ByteView bytes, ui
 // The same, but a power loss may remove a small object until the next durable put. Takes one round trip for it.
 void put_content_without_barrier(Store& store, const std::string& key, ByteView bytes, uint32_t format_version = 1);
 
+// The same, without a copy of large `bytes`, which it returns.
+Bytes put_moved_content(Store& store, const std::string& key, Bytes bytes, uint32_t format_version);
+
 // Copies the object, which the caller has just verified, to kRetainedPrefix. Does nothing if the store has lost it.
 // Holds one copy of a large content at a time. Has the durability of put_content_without_barrier. Reads only the
 // object's header if `verified_copy`, a recent result of verify_retained_copy for any key, has the same content.
 void retain_content_object(Store& store, const std::string& key, const std::optional<VerifiedObject>& verified_copy);
+
+// Puts that copy from the object's `bytes`, and may overlap the put of the object. Returns false, possibly without any
+// request, unless the copy is intact after one round trip.
+bool try_retain_small_content(Store& store, const std::string& key, ByteView bytes);
 
 // Returns nothing unless the retained copy is intact and durable. Never throws Error.
 std::optional<VerifiedObject> verify_retained_copy(Store& store, const std::string& key, size_t chunk_size);

@@ -64,8 +64,8 @@ Bytes encode_object(ByteView payload, uint32_t format_version) {
   return object;
 }
 
-Bytes encode_object_in_place(Bytes payload) {
-  payload.insert(0, format_first_line(payload, 1));
+Bytes encode_object_in_place(Bytes payload, uint32_t format_version) {
+  payload.insert(0, format_first_line(payload, format_version));
   return payload;
 }
 

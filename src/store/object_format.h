@@ -22,8 +22,8 @@ inline constexpr std::string_view kObjectMagic = "exactsplit-object ";
 // seed VERSION - 1, as 16 hexadecimal digits. Release 0.4 does not end a job that needs an object of version 2.
 Bytes encode_object(ByteView payload, uint32_t format_version = 1);
 
-// The same for version 1, without a second copy of a payload that decode_object has returned.
-Bytes encode_object_in_place(Bytes payload);
+// The same, without a second copy of a payload that decode_object has returned.
+Bytes encode_object_in_place(Bytes payload, uint32_t format_version = 1);
 
 // Returns the payload. Throws kRefused for a later version and kInternal for corruption, naming `key`.
 Bytes decode_object(const std::string& key, Bytes object);

@@ -10,10 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet
 import pytest
 from deployment import Deployment, replace_input
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET
+from support.jobs import create_job, create_table
 from support.program import wait_until
 
 DESCRIPTOR_LIMIT = 256
@@ -167,3 +169,24 @@ def test_stalled_s3_reads_leave_connections_for_other_jobs(tmp_path):
                 raise TimeoutError("the second job sent no request within 2 s")
         finally:
             is_released.set()
+
+
+def test_very_many_narrow_files_equal_one_file_and_a_change_is_refused(deployment):
+    """Such files are opened for each read, and their footers are cached in batches."""
+    file_count, row_count = 4200, 2
+    table = create_table(file_count * row_count)
+    directory = deployment.directory / "narrow"
+    directory.mkdir()
+    table = table.append_column("row_index", pa.array(range(len(table))))
+    for index in range(file_count):
+        pyarrow.parquet.write_table(table.slice(index * row_count, row_count), directory / f"{index:04}.parquet")
+    pyarrow.parquet.write_table(table, deployment.directory / "flat.parquet")
+    worker, _ = (deployment.start_worker(launcher=LAUNCHER) for _ in range(2))
+    job = create_job(input={"paths": [str(directory)]})
+    job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+    expected = worker.run_job(create_job(input={"paths": [str(deployment.directory / "flat.parquet")]}))
+    assert worker.run_job(job, worker_count=2) == expected
+    pyarrow.parquet.write_table(table.slice(0, row_count), directory / "4000.parquet")
+    status = worker.wait_for_outcome(worker.submit_job(job, worker_count=2))
+    assert status["state"] == "refused"
+    assert '4000.parquet": it changed after it was pinned' in status["error"]

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -12,8 +11,6 @@ namespace exactsplit {
 
 // Consecutive rows of one version of a file.
 struct FileSegment {
-  // With the cell rules, this determines the file's values, those of its partition columns included.
-  std::array<char, 32> file_digest{};
   uint64_t file_checksum = 0;  // Of the URI and the version. Only for Dataset::find_rows.
   Range rows;                  // Counted from the file's first row.
 };
@@ -21,7 +18,7 @@ struct FileSegment {
 struct RowIdentity {
   std::vector<FileSegment> segments;  // In row order.
   uint64_t row_count = 0;
-  std::string digest;  // Of the segments.
+  std::string digest;  // With the cell rules, this determines the values, those of partition columns included.
 };
 
 }  // namespace exactsplit

@@ -194,7 +194,7 @@ std::vector<CsvSource::Column> CsvSource::list_columns(const Job& job, const Set
 std::vector<CsvSource::Block> CsvSource::list_blocks(const Inventory& inventory) {
   std::vector<Block> blocks;
   for (size_t file_index = 0; file_index < inventory.files.size(); ++file_index) {
-    const std::optional<CsvLayout>& layout = inventory.files[file_index].csv;
+    const HeapOptional<CsvLayout>& layout = inventory.files[file_index].csv;
     if (!layout) continue;
     Block block{file_index, {0, layout->header_offset + layout->header_size}};
     for (const auto& [size_bytes, row_count] : layout->blocks) {

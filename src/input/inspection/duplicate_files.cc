@@ -35,7 +35,7 @@ class PartitionParser {
 
   [[nodiscard]] Partitions parse_partitions(const InputFile& file) const {
     Partitions partitions;
-    for (const std::string_view name : split_path(std::string_view(file.uri).substr(0, file.uri.rfind('/') + 1))) {
+    for (const std::string_view name : split_path(get_directory(file.uri))) {
       const std::string directory = fmt::format("{}/", name);
       for (const PartitionColumn& column : parse_partition_columns(directory))
         partitions.emplace(column.name, values_.encode_texts(directory));
@@ -48,7 +48,7 @@ class PartitionParser {
     Inventory inventory{.reader_version = reader_version};
     for (const InputFile& file : files) {
       // Only directories have values.
-      const std::string_view directory = std::string_view(file.uri).substr(0, file.uri.rfind('/') + 1);
+      const std::string_view directory = get_directory(file.uri);
       if (inventory.files.empty() || inventory.files.back().uri != directory)
         inventory.files.push_back({.uri = std::string(directory)});
     }
@@ -137,11 +137,13 @@ std::vector<const InputFile*> list_similar_files(const std::vector<InputFile>& f
     return Key{file.partial_checksum, file.size_bytes, file.row_count};
   };
   std::vector<Key> keys;
+  keys.reserve(files.size());
   for (const InputFile& file : files) {
     if (has_shared_rows(file)) keys.push_back(get_key(file));
   }
   std::ranges::sort(keys);
   std::vector<const InputFile*> similar_files;
+  if (std::ranges::adjacent_find(keys) == keys.end()) return similar_files;
   for (const InputFile& file : files) {
     if (has_shared_rows(file) && std::ranges::equal_range(keys, get_key(file)).size() > 1)
       similar_files.push_back(&file);

@@ -132,18 +132,25 @@ InputFile inspect_content(const InputStorage& storage, const FileReader& reader,
   return file;
 }
 
-InputFile inspect_version(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
-                          const InputStorage& storage, TaskRunner& task_runner, bool accepts_csv = true) {
-  const auto scope = continue_reading_scope(ReadingScope::get_current(), uri, status.version);
-  static FileMemo<InputFile> memo;
-  std::string options_key = fmt::format(
+std::string create_options_key(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options) {
+  // Such a file is never read as CSV.
+  if (uri.ends_with(".parquet") && !uri.ends_with("/.parquet")) return std::to_string(csv_options.reader_version);
+  std::string key = fmt::format(
       "{}{}{},{},{},{},{},{}", csv_options.delimiter.value_or('\n'), encode_csv_syntax(csv_options.syntax).dump(),
       csv_options.header_line.value_or(0), csv_options.footer_line_count, fmt::underlying(csv_options.unnamed_field),
       csv_options.has_explicit_escape, csv_options.may_be_concatenated, csv_options.reader_version);
   for (const PinnedCsvLayout& layout : csv_options.find_pinned_layouts(status.size_bytes)) {
-    options_key = compute_sha256(fmt::format("{};{},{},{}{}{}", options_key, layout.header_offset, layout.header_size,
-                                             layout.footer_offset, layout.delimiter, layout.uri));
+    key = compute_sha256(fmt::format("{};{},{},{}{}{}", key, layout.header_offset, layout.header_size,
+                                     layout.footer_offset, layout.delimiter, layout.uri));
   }
+  return key;
+}
+
+InputFile inspect_version(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
+                          const InputStorage& storage, TaskRunner& task_runner, bool accepts_csv = true) {
+  const auto scope = continue_reading_scope(ReadingScope::get_current(), uri, status.version);
+  static FileMemo<InputFile> memo;
+  const std::string options_key = create_options_key(uri, status, csv_options);
   return memo.find_or_compute(uri, status, storage, options_key, [&](const FileReader& reader) {
     return inspect_content(storage, reader, csv_options, task_runner, accepts_csv);
   });
@@ -212,10 +219,14 @@ std::optional<InputFile> try_inspect_parquet_object(const InputStorage& storage,
 InputFile inspect_listed_file(const InputStorage& storage, const std::string& uri, const FileStatus& status,
                               const CsvOptions& csv_options, TaskRunner& task_runner) {
   if (!is_uri(uri)) {
-    check_read_permission(uri, {});
-    const FileStatus current_status = fetch_file_status(uri, storage);
-    check_same_version(uri, current_status.version, status.version);
-    return inspect_version(uri, current_status, csv_options, storage, task_runner);
+    try {
+      const FileStatus current_status = fetch_file_status(uri, storage);
+      check_same_version(uri, current_status.version, status.version);
+      return inspect_version(uri, current_status, csv_options, storage, task_runner);
+    } catch (const Error&) {
+      check_read_permission(uri, {});
+      throw;
+    }
   }
   // Reading a footer proves the listed ETag and size. CSV would also be valid with a wrong size.
   if (!uri.ends_with(".parquet") || status.version.empty()) return inspect_file(uri, csv_options, storage, task_runner);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <filesystem>
 #include <map>
+#include <mutex>
+#include <ranges>
 #include <set>
 #include <unordered_map>
 #include <unordered_set>
@@ -203,6 +205,26 @@ class PathResolver {
   bool is_canonical_ = false;
 };
 
+// Returns the Parquet files that `paths` name or that links reach, with their resolved URIs.
+std::map<const InputFile*, std::string> list_named_files(std::span<const InputFile> files,
+                                                         const std::unordered_set<std::string>& paths) {
+  constexpr size_t kTaskFileCount = 1024;
+  std::map<const InputFile*, std::string> uris_by_file;
+  std::mutex mutex;
+  IoTaskRunner().run_parallel((files.size() + kTaskFileCount - 1) / kTaskFileCount, [&](size_t task_index) {
+    PathResolver path_resolver;
+    for (const InputFile& file : files.subspan(task_index * kTaskFileCount) | std::views::take(kTaskFileCount)) {
+      const bool is_remote = file.uri.starts_with(kS3Scheme);
+      if (file.csv || file.row_count == 0 || !(is_remote || file.uri.starts_with('/'))) continue;
+      std::string uri = is_remote ? file.uri : path_resolver.resolve_path(file.uri);
+      if (uri == file.uri && !paths.contains(normalize_spelling(uri))) continue;
+      const std::lock_guard lock(mutex);
+      uris_by_file.emplace(&file, std::move(uri));
+    }
+  });
+  return uris_by_file;
+}
+
 // An access policy need not cover the directories above the input.
 std::optional<TableFormat> find_visible_table_format(const InputStorage& storage, const std::string& directory) {
   try {
@@ -263,15 +285,10 @@ void check_table_file_list(const InputStorage& storage, std::span<const InputFil
   std::unordered_set<std::string> paths;
   for (const std::string& path : input.paths) paths.insert(normalize_spelling(path));
   std::map<std::string, std::vector<const InputFile*>> files_by_ancestor;
-  PathResolver path_resolver;
-  for (const InputFile& file : files) {
-    const bool is_remote = file.uri.starts_with(kS3Scheme);
-    if (file.csv || file.row_count == 0 || !(is_remote || file.uri.starts_with('/'))) continue;
-    const std::string uri = is_remote ? file.uri : path_resolver.resolve_path(file.uri);
-    if (uri == file.uri && !paths.contains(normalize_spelling(uri))) continue;
-    for (size_t end = uri.find('/', is_remote ? kS3Scheme.size() : 1); end != std::string::npos;
+  for (const auto& [file, uri] : list_named_files(files, paths)) {
+    for (size_t end = uri.find('/', uri.starts_with(kS3Scheme) ? kS3Scheme.size() : 1); end != std::string::npos;
          end = uri.find('/', end + 1))
-      files_by_ancestor[uri.substr(0, end)].push_back(&file);
+      files_by_ancestor[uri.substr(0, end)].push_back(file);
   }
   if (files_by_ancestor.empty()) return;
   std::vector<std::pair<std::string, std::optional<TableFormat>>> ancestors;

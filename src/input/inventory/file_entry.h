@@ -1,20 +1,28 @@
 #pragma once
 
+#include <exception>
+#include <vector>
+
 #include "common/bytes.h"
 #include "input/inventory/input_file.h"
 
+// The canonical JSON of an inventory's files. An entry's optional members precede the four that all entries have, and
+// are usually those of the previous file. So only the first entry of such a run needs a JSON value, which takes ten
+// times as long.
 namespace exactsplit {
 
-// Appends the canonical JSON of `file` to `bytes`.
-void append_file_entry(const InputFile& file, Bytes& bytes);
+class FileEntryWriter {
+ public:
+  // Appends the canonical JSON of `file`, which must outlive the writer.
+  void append_entry(const InputFile& file, Bytes& bytes);
 
-// Returns the number of such entries in `bytes`, without parsing them. It is inline because the client executable
-// calls it, and must not link the readers that file_entry.cc refers to.
-inline size_t count_file_entries(ByteView bytes) {
-  constexpr std::string_view kKey = R"("uri":)";
-  size_t entry_count = 0;
-  for (size_t index = bytes.find(kKey); index != ByteView::npos; index = bytes.find(kKey, index + 1)) ++entry_count;
-  return entry_count;
-}
+ private:
+  const InputFile* run_file_ = nullptr;  // Null for the run without optional members.
+  Bytes run_prefix_ = "{";
+};
+
+// Removes the comma-separated objects from the start of `bytes`, and appends their files. Returns the refusal of the
+// first invalid one, or null. It does not check that they are canonical.
+[[nodiscard]] std::exception_ptr decode_file_entries(ByteView& bytes, std::vector<InputFile>& files);
 
 }  // namespace exactsplit

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "cache/memory_limit.h"
-#include "input/inventory/file_entry.h"
 
 namespace exactsplit {
 namespace {
@@ -13,6 +12,9 @@ namespace {
 // entry, the copy that pruning makes, and the state of its readers.
 constexpr uint64_t kBytesPerFile = 1536;
 constexpr uint64_t kTextCopyCount = 4;
+// An unpartitioned Parquet file at a plain path has only its entry, its encoding and its part of a PathListing.
+constexpr uint64_t kBytesPerCompactFile = 460;
+constexpr uint64_t kCompactTextCopyCount = 2;
 // The process's memory covers one list of this size, and each job's list of the second size.
 constexpr uint64_t kAlwaysFittingBytes = 4 * kMebibyte;
 constexpr uint64_t kUnreservedBytes = uint64_t{32} << 10;
@@ -20,35 +22,57 @@ constexpr std::chrono::milliseconds kRetryInterval{20};
 
 }  // namespace
 
-uint64_t estimate_file_memory(std::string_view uri) { return kBytesPerFile + kTextCopyCount * uri.size(); }
+uint64_t estimate_file_memory(std::string_view uri) {
+  const bool is_compact = uri.starts_with('/') && uri.ends_with(".parquet") && uri.find('=') == std::string_view::npos;
+  return is_compact ? kBytesPerCompactFile + kCompactTextCopyCount * uri.size() : estimate_any_file_memory(uri);
+}
+
+uint64_t estimate_any_file_memory(std::string_view uri) { return kBytesPerFile + kTextCopyCount * uri.size(); }
 
 uint64_t estimate_table_file_memory(std::string_view uri, const DeletedRows& deleted_rows) {
-  return estimate_file_memory(uri) + kTextCopyCount * (deleted_rows.get_memory_bytes() / 3 * 4);
+  return estimate_any_file_memory(uri) + kTextCopyCount * (deleted_rows.get_memory_bytes() / 3 * 4);
 }
 
 uint64_t estimate_file_list_memory(std::span<const InputFile> files) {
   uint64_t size_bytes = 0;
-  for (const InputFile& file : files) size_bytes += estimate_table_file_memory(file.uri, file.deleted_rows);
+  for (const InputFile& file : files) {
+    size_bytes += file.constants.empty() && file.deleted_rows.empty()
+                      ? estimate_file_memory(file.uri)
+                      : estimate_table_file_memory(file.uri, file.deleted_rows);
+  }
   return size_bytes;
 }
 
 uint64_t estimate_encoded_file_list_memory(ByteView encoded_files) {
+  constexpr std::string_view kUriPrefix = R"("uri":")";
   // Exceeds the size of a typical entry without its URI, so that a list that was built can also be decoded.
   constexpr uint64_t kEntryBytes = 256;
-  return kTextCopyCount * encoded_files.size() +
-         count_file_entries(encoded_files) * (kBytesPerFile - kTextCopyCount * kEntryBytes);
+  uint64_t size_bytes = 0;
+  uint64_t covered_bytes = 0;
+  for (size_t offset = encoded_files.find(kUriPrefix); offset != ByteView::npos;
+       offset = encoded_files.find(kUriPrefix, offset)) {
+    offset += kUriPrefix.size();
+    const std::string_view uri = encoded_files.substr(offset, encoded_files.find('"', offset) - offset);
+    size_bytes += estimate_file_memory(uri);
+    covered_bytes += kEntryBytes + uri.size();
+  }
+  return size_bytes + kTextCopyCount * (std::max<uint64_t>(encoded_files.size(), covered_bytes) - covered_bytes);
 }
 
+uint64_t compute_held_file_list_bytes(uint64_t peak_bytes) { return peak_bytes / 5 * 4; }
+
 uint64_t compute_file_list_state_bytes(uint64_t peak_bytes) {
-  return std::max(peak_bytes, kAlwaysFittingBytes) - kAlwaysFittingBytes;
+  return std::max(compute_held_file_list_bytes(peak_bytes), kAlwaysFittingBytes) - kAlwaysFittingBytes;
 }
 
 bool can_hold_file_list(uint64_t cache_bytes, uint64_t peak_bytes) {
-  return peak_bytes <= std::max(kAlwaysFittingBytes, compute_max_state_bytes(cache_bytes));
+  return peak_bytes <= kAlwaysFittingBytes ||
+         compute_held_file_list_bytes(peak_bytes) <= compute_max_state_bytes(cache_bytes);
 }
 
 Error create_file_list_refusal(uint64_t peak_bytes, uint64_t state_bytes) {
-  const uint64_t size_bytes = std::max(peak_bytes, compute_file_list_state_bytes(peak_bytes) + state_bytes);
+  const uint64_t size_bytes =
+      std::max(compute_held_file_list_bytes(peak_bytes), compute_file_list_state_bytes(peak_bytes) + state_bytes);
   return create_state_refusal(size_bytes, {}, "files", "merge files");
 }
 

@@ -19,11 +19,13 @@ inline constexpr uint64_t kReportedFileMemoryFactor = 2;
 
 // These return the peak memory of building or decoding an inventory: for one file, for several, and for encoded ones.
 uint64_t estimate_file_memory(std::string_view uri);
+uint64_t estimate_any_file_memory(std::string_view uri);  // Whatever its format and storage.
 uint64_t estimate_table_file_memory(std::string_view uri, const DeletedRows& deleted_rows);
 uint64_t estimate_file_list_memory(std::span<const InputFile> files);
 uint64_t estimate_encoded_file_list_memory(ByteView encoded_files);
 
-// Returns the part of such a peak that a job holds while it runs, and that counts as its state.
+// These return the part of such a peak that a job holds while it runs, and the part of that which counts as its state.
+uint64_t compute_held_file_list_bytes(uint64_t peak_bytes);
 uint64_t compute_file_list_state_bytes(uint64_t peak_bytes);
 // Returns whether a worker whose cache has `cache_bytes` can build or decode the list.
 bool can_hold_file_list(uint64_t cache_bytes, uint64_t peak_bytes);

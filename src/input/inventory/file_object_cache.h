@@ -4,9 +4,9 @@
 #include <memory>
 #include <mutex>
 #include <string>
-#include <vector>
 
 #include "cache/cache.h"
+#include "common/lazy_array.h"
 #include "input/inventory/pinned_files.h"
 
 namespace exactsplit {
@@ -31,15 +31,14 @@ class FileObjectCache {
         slots_(files.get_inventory().files.size()) {}
 
   std::shared_ptr<const Object> get_object(size_t file_index) {
+    std::shared_ptr<const Object> object = find_ ? find_(file_index) : nullptr;
+    if (object) return object;
     Slot& slot = slots_[file_index];
     const std::lock_guard lock(slot.mutex);
-    std::shared_ptr<const Object> object = slot.object.lock();
+    object = slot.object.lock();
     if (object) return object;
-    if (find_) object = find_(file_index);
-    if (!object) {
-      const CacheKey key{key_prefix_ + files_.get_identity(file_index)};
-      object = cache_.find_or_create_object<const Object>(key, [&] { return load_object(file_index); });
-    }
+    const CacheKey key{key_prefix_ + files_.get_identity(file_index)};
+    object = cache_.find_or_create_object<const Object>(key, [&] { return load_object(file_index); });
     slot.object = object;
     return object;
   }
@@ -64,7 +63,7 @@ class FileObjectCache {
   JobCache& cache_;
   Loader load_;
   Finder find_;
-  std::vector<Slot> slots_;
+  LazyArray<Slot> slots_;
 };
 
 }  // namespace exactsplit

@@ -64,7 +64,7 @@ void to_json(nlohmann::json& document, const InputFile& file) {
 
 std::string compute_file_identity(const InputFile& file) {
   Bytes entry;
-  append_file_entry(file, entry);
+  FileEntryWriter().append_entry(file, entry);
   return compute_sha256(entry);
 }
 

@@ -2,10 +2,10 @@
 
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
-#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/heap_optional.h"
 #include "input/inventory/deleted_rows.h"
 #include "input/inventory/table_schema.h"
 #include "model/csv_options.h"
@@ -48,7 +48,7 @@ struct InputFile {
   std::string version;  // Path: size, inode, mtime and ctime. s3://: the ETag. local://: see LocalPin.
   uint64_t size_bytes = 0;
   uint64_t row_count = 0;                 // Without deleted_rows.
-  std::optional<CsvLayout> csv;           // Absent for Parquet, and for a CSV file without content.
+  HeapOptional<CsvLayout> csv;            // Absent for Parquet, and for a CSV file without content.
   std::vector<std::string> column_names;  // Only if row_count is 0, because no worker opens such a file.
   uint64_t partial_checksum = 0;          // Equal for equal contents. Not part of the JSON, and 0 in an inventory.
   std::vector<TableConstant> constants;   // Only in a table. Sorted by column_index.

@@ -7,17 +7,19 @@
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
+#include "input/inventory/content_digest.h"
 #include "input/inventory/file_entry.h"
 #include "input/inventory/path_index.h"
 #include "input/inventory/table_encoding.h"
 #include "input/paths/file_uri.h"
 #include "input/paths/staged_partitions.h"
 #include "model/json_field.h"
-#include "model/json_stream.h"
 #include "model/reader_rules.h"
 
 namespace exactsplit {
 namespace {
+
+constexpr std::string_view kFilesPrefix = R"("files":[)";
 
 // `files` is sorted by URI.
 void remove_replicas(std::vector<InputFile>& files) {
@@ -94,6 +96,34 @@ void check_table_files(const Inventory& inventory) {
   }
 }
 
+size_t count_file_entries(ByteView bytes) {
+  constexpr std::string_view kKey = R"(,"uri":)";
+  size_t entry_count = 0;
+  for (size_t index = bytes.find(kKey); index != ByteView::npos; index = bytes.find(kKey, index + 1)) ++entry_count;
+  return entry_count;
+}
+
+// Passes the encoding to `consume` in parts. A JSON value of all files would take ten times its memory.
+void stream_inventory(const Inventory& inventory, const std::function<void(ByteView)>& consume) {
+  constexpr size_t kPartBytes = size_t{64} << 10;
+  Bytes part = inventory.column_order.empty()
+                   ? "{"
+                   : R"({"column_order":)" + encode_canonical_json(inventory.column_order) + ',';
+  part += kFilesPrefix;
+  FileEntryWriter writer;
+  for (const InputFile& file : inventory.files) {
+    if (&file != inventory.files.data()) part += ',';
+    writer.append_entry(file, part);
+    if (part.size() < kPartBytes) continue;
+    consume(part);
+    part.clear();
+  }
+  nlohmann::json later_members = {{"format", inventory.reader_version}, {"row_count", inventory.row_count}};
+  if (inventory.selection) later_members["selection"] = encode_selection(*inventory.selection);
+  if (inventory.table) later_members["table"] = encode_table_description(*inventory.table);
+  consume(part + "]," + encode_canonical_json(later_members).substr(1));
+}
+
 }  // namespace
 
 Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input, std::vector<std::string> column_order,
@@ -123,7 +153,9 @@ Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input
   }
   if (reader_rules::kRecordedSelection.applies_to(input.reader_version))
     inventory.selection = create_selection(inventory.files, input);
-  inventory.digest = compute_sha256(encode_inventory(inventory));
+  ContentHasher hasher;
+  stream_inventory(inventory, [&](ByteView part) { hasher.append_bytes(part); });
+  inventory.digest = hasher.finish_digest().substr(kDigestPrefix.size());
   return inventory;
 }
 
@@ -136,26 +168,13 @@ void check_expected_row_count(const Inventory& inventory, std::optional<uint64_t
   }
 }
 
-// A JSON value of all files would take ten times the memory of its encoding.
 Bytes encode_inventory(const Inventory& inventory) {
-  constexpr size_t kTypicalEntryBytes = 64;  // Beside the URI and the version.
-  nlohmann::json later_members = {{"format", inventory.reader_version}, {"row_count", inventory.row_count}};
-  if (inventory.selection) later_members["selection"] = encode_selection(*inventory.selection);
-  if (inventory.table) later_members["table"] = encode_table_description(*inventory.table);
-  const Bytes suffix = "]," + encode_canonical_json(later_members).substr(1);
-  Bytes bytes = inventory.column_order.empty()
-                    ? "{"
-                    : R"({"column_order":)" + encode_canonical_json(inventory.column_order) + ',';
-  bytes += R"("files":[)";
-  size_t size_bytes = bytes.size() + suffix.size();
-  for (const InputFile& file : inventory.files)
-    size_bytes += kTypicalEntryBytes + file.uri.size() + file.version.size();
-  bytes.reserve(size_bytes);
-  for (const InputFile& file : inventory.files) {
-    if (&file != inventory.files.data()) bytes += ',';
-    append_file_entry(file, bytes);
-  }
-  bytes += suffix;
+  size_t size_bytes = 0;
+  stream_inventory(inventory, [&](ByteView part) { size_bytes += part.size(); });
+  constexpr size_t kObjectHeaderBytes = 64;  // For encode_object_in_place.
+  Bytes bytes;
+  bytes.reserve(kObjectHeaderBytes + size_bytes);
+  stream_inventory(inventory, [&](ByteView part) { bytes += part; });
   return bytes;
 }
 
@@ -163,16 +182,12 @@ Inventory decode_inventory(ByteView bytes) {
   std::vector<InputFile> files;
   constexpr size_t kMinEntryBytes = 48;
   files.reserve(std::min(count_file_entries(bytes), bytes.size() / kMinEntryBytes));
+  const size_t files_offset = std::min(bytes.find(kFilesPrefix), bytes.size()) + kFilesPrefix.size();
+  ByteView remainder = bytes.substr(std::min(files_offset, bytes.size()));
   // A later format, which is named after the files, may have other entries.
-  std::exception_ptr file_error;
-  const auto add_file = [&](const nlohmann::json& entry) {
-    try {
-      if (!file_error) files.push_back(entry);
-    } catch (const Error&) {
-      file_error = std::current_exception();
-    }
-  };
-  const nlohmann::json document = parse_strict_json(bytes, "inventory", {"files", add_file});
+  const std::exception_ptr file_error = decode_file_entries(remainder, files);
+  const nlohmann::json document =
+      parse_strict_json(Bytes(bytes.substr(0, files_offset)).append(remainder), "inventory");
   const JsonField root(document, "inventory");
   const uint64_t format = root.get_member("format").get_integer(1);
   if (format > kLatestReaderVersion) root.check_format(kLatestReaderVersion);

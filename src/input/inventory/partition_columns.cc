@@ -14,6 +14,7 @@
 #include "input/cells/decimal.h"
 #include "input/cells/earlier_word_rules.h"
 #include "input/cells/value_text.h"
+#include "input/paths/file_uri.h"
 #include "input/paths/path_pattern.h"
 #include "model/reader_rules.h"
 #include "model/text.h"
@@ -88,7 +89,8 @@ std::string normalize_number(const std::string& text, bool may_be_padded) {
 
 std::vector<PartitionColumn> parse_partition_columns(std::string_view uri) {
   std::vector<PartitionColumn> columns;
-  for (const std::string_view directory : split_path(uri.substr(0, uri.rfind('/') + 1))) {
+  if (uri.find('=') == std::string_view::npos) return columns;
+  for (const std::string_view directory : split_path(get_directory(uri))) {
     if (!is_partition_name(directory)) continue;
     const size_t separator = directory.find('=');
     const std::string_view value = directory.substr(separator + 1);
@@ -102,7 +104,9 @@ PartitionValues::PartitionValues(const Inventory& inventory, std::span<const std
                                  std::map<std::string, std::string> pinned_texts)
     : reader_version_(inventory.reader_version), pinned_texts_(std::move(pinned_texts)) {
   std::set<std::pair<std::string, std::string>> values;
+  std::string_view directory;
   for (const InputFile& file : inventory.files) {
+    if (std::exchange(directory, get_directory(file.uri)) == get_directory(file.uri)) continue;
     for (auto& [name, text] : parse_partition_columns(file.uri)) {
       if (!is_null(text, reader_version_)) values.emplace(std::move(name), std::move(text));
     }

@@ -46,10 +46,15 @@ void grow_descriptor_table(size_t file_count) {
 }  // namespace
 
 PinnedFiles::PinnedFiles(const Inventory& inventory, InputStorage storage)
-    : inventory_(inventory), storage_(std::move(storage)), slots_(inventory.files.size()) {}
+    : inventory_(inventory),
+      storage_(std::move(storage)),
+      slots_(inventory.files.size()),
+      was_reopened_(inventory.files.size()) {}
 
 PinnedFiles::~PinnedFiles() {
-  for (ReaderSlot& slot : slots_) release_reader(slot.reader);
+  for (size_t index = 0; index < was_reopened_.size(); ++index) {
+    if (ReaderSlot* slot = slots_.find_element(index)) release_reader(slot->reader);
+  }
 }
 
 const std::string& PinnedFiles::get_identity(size_t file_index) {
@@ -63,6 +68,15 @@ const std::string& PinnedFiles::get_identity(size_t file_index) {
   return slot.identity;
 }
 
+void PinnedFiles::append_identity(size_t file_index, FileEntryWriter& writer, Bytes& bytes) {
+  const InputFile& file = inventory_.files[file_index];
+  if (file.csv || !file.deleted_rows.empty() || file.uri.starts_with(kS3Scheme)) {
+    bytes += get_identity(file_index);
+  } else {
+    writer.append_entry(file, bytes);
+  }
+}
+
 void PinnedFiles::check_version(size_t file_index) {
   const InputFile& file = inventory_.files[file_index];
   if (!file.uri.starts_with(kSyntheticScheme)) std::ignore = fetch_checked_status(file);
@@ -71,7 +85,8 @@ void PinnedFiles::check_version(size_t file_index) {
   counters_->request_count += storage_.get_s3_client().get_requests_per_read();
 }
 
-bool PinnedFiles::is_version_confirmed(size_t file_index) {
+bool PinnedFiles::take_version_confirmation(size_t file_index) {
+  if (!inventory_.files[file_index].uri.starts_with(kS3Scheme)) return was_reopened_[file_index].exchange(false);
   ReaderSlot& slot = slots_[file_index];
   const std::lock_guard lock(slot.mutex);
   return slot.is_version_confirmed || (slot.reader && slot.reader->has_confirmed_version());
@@ -90,11 +105,23 @@ bool PinnedFiles::has_changed_copy(size_t file_index) const {
 bool PinnedFiles::has_recent_failure(size_t file_index) const {
   constexpr std::chrono::seconds kMaxAge{2};
   const std::string& uri = inventory_.files[file_index].uri;
-  return (is_local_uri(uri) || !is_uri(uri)) &&
-         std::chrono::steady_clock::now() - kMaxAge < slots_[file_index].failure_time.load();
+  const ReaderSlot* slot = slots_.find_element(file_index);
+  return slot != nullptr && (is_local_uri(uri) || !is_uri(uri)) &&
+         std::chrono::steady_clock::now() - kMaxAge < slot->failure_time.load();
+}
+
+bool PinnedFiles::is_opened_for_each_read(size_t file_index) const {
+  return get_descriptor_budget() <= 0 && slots_.find_element(file_index) == nullptr &&
+         inventory_.files[file_index].uri.starts_with('/');
 }
 
 void PinnedFiles::read_verified_file(size_t file_index, const std::function<void(const FileReader&)>& read) {
+  if (is_opened_for_each_read(file_index)) {
+    const std::unique_ptr<FileReader> reader = open_counted_file(inventory_.files[file_index]);
+    reader->run_with_version_check([&] { read(*reader); });
+    was_reopened_[file_index] = true;
+    return;
+  }
   const std::shared_ptr<const FileReader> reader = get_reader(file_index);
   try {
     reader->run_with_version_check([&] { read(*reader); });
@@ -111,6 +138,7 @@ void PinnedFiles::read_file(size_t file_index, const std::function<void(const Fi
   try {
     read_verified_file(file_index, read);
   } catch (const Error&) {
+    was_reopened_[file_index] = false;
     slots_[file_index].failure_time = std::chrono::steady_clock::now();
     // A retry must open the file again: the descriptor may be stale, or the replica restored.
     const std::lock_guard lock(slots_[file_index].mutex);
@@ -120,6 +148,7 @@ void PinnedFiles::read_file(size_t file_index, const std::function<void(const Fi
 }
 
 std::shared_ptr<const FileReader> PinnedFiles::find_prefetch_reader(size_t file_index) {
+  if (is_opened_for_each_read(file_index)) return nullptr;
   ReaderSlot& slot = slots_[file_index];
   std::unique_lock lock(slot.mutex);
   if (!slot.reader && (get_descriptor_budget() > 0 || inventory_.files[file_index].uri.starts_with(kS3Scheme))) {
@@ -153,7 +182,7 @@ std::shared_ptr<const FileReader> PinnedFiles::get_reader(size_t file_index) {
   ReaderSlot& slot = slots_[file_index];
   const std::lock_guard lock(slot.mutex);
   if (slot.reader) return slot.reader;
-  std::call_once(first_open_, grow_descriptor_table, slots_.size());
+  std::call_once(first_open_, grow_descriptor_table, inventory_.files.size());
   const InputFile& file = inventory_.files[file_index];
   std::unique_ptr<FileReader> source = open_counted_file(file);
   if (!slot.verifier && is_local_uri(file.uri) && is_content_digest(file.version))

@@ -5,6 +5,8 @@
 #include <mutex>
 #include <vector>
 
+#include "common/lazy_array.h"
+#include "input/inventory/file_entry.h"
 #include "input/inventory/inventory.h"
 #include "input/inventory/replica_reader.h"
 #include "input/io/file_reader.h"
@@ -28,11 +30,15 @@ class PinnedFiles {
   // first call.
   [[nodiscard]] const std::string& get_identity(size_t file_index);
 
+  // Appends a text with the same purpose. Most files need neither memory nor a digest for it.
+  void append_identity(size_t file_index, FileEntryWriter& writer, Bytes& bytes);
+
   // Throws unless the file's URI now refers to the pinned version.
   void check_version(size_t file_index);
 
-  // Returns whether the file is an S3 object whose version a read or check_version has confirmed.
-  [[nodiscard]] bool is_version_confirmed(size_t file_index);
+  // Returns whether check_version is redundant: for an S3 object whose version a read or check_version has confirmed,
+  // and for a file that a read has opened by its path, checked and closed since the previous call.
+  [[nodiscard]] bool take_version_confirmation(size_t file_index);
 
   // Returns whether this worker held the only copy of the local:// file, and that has changed.
   [[nodiscard]] bool has_changed_copy(size_t file_index) const;
@@ -61,12 +67,15 @@ class PinnedFiles {
 
   [[nodiscard]] FileStatus fetch_checked_status(const InputFile& file) const;
   [[nodiscard]] std::unique_ptr<FileReader> open_counted_file(const InputFile& file) const;
+  // Such a file needs no slot.
+  [[nodiscard]] bool is_opened_for_each_read(size_t file_index) const;
   void read_verified_file(size_t file_index, const std::function<void(const FileReader&)>& read);
   std::shared_ptr<const FileReader> get_reader(size_t file_index);
 
   const Inventory& inventory_;
   InputStorage storage_;
-  std::vector<ReaderSlot> slots_;
+  LazyArray<ReaderSlot> slots_;
+  std::vector<std::atomic<bool>> was_reopened_;  // For each file: see take_version_confirmation.
   std::once_flag first_open_;
   std::shared_ptr<ReadCounters> counters_ = std::make_shared<ReadCounters>();
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <deque>
 #include <functional>
@@ -10,6 +12,7 @@
 #include <unordered_map>
 
 #include "common/error.h"
+#include "common/hash.h"
 #include "input/io/cache_generation.h"
 #include "input/io/file_reader.h"
 #include "input/io/input_storage.h"
@@ -74,22 +77,31 @@ class FileMemo {
     if (std::chrono::abs(age) < resolution) std::this_thread::sleep_for(resolution - age);
   }
 
-  std::shared_ptr<Entry> get_entry(const std::string& key) {
-    const std::lock_guard lock(mutex_);
-    if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
-    if (entries_.size() >= std::min(max_entry_count_, file_memo_memory_limit / kLimitBytesPerEntry + 1)) {
-      entries_.erase(entries_.find(*keys_by_age_.front()));
-      keys_by_age_.pop_front();
+  struct Shard {
+    std::mutex mutex;
+    std::unordered_map<std::string, std::shared_ptr<Entry>> entries;
+    std::deque<const std::string*> keys_by_age;
+  };
+
+  std::shared_ptr<Entry> get_entry(std::string key) {
+    constexpr size_t kMinShardEntryCount = 1024;
+    const size_t max_entry_count = std::min(max_entry_count_, file_memo_memory_limit / kLimitBytesPerEntry + 1);
+    const size_t shard_count = std::clamp<size_t>(max_entry_count / kMinShardEntryCount, 1, shards_.size());
+    auto& [mutex, entries, keys_by_age] = shards_[compute_checksum(key) % shard_count];
+    typename decltype(Shard::entries)::node_type evicted;  // Is freed after the lock.
+    const std::lock_guard lock(mutex);
+    if (const auto found = entries.find(key); found != entries.end()) return found->second;
+    if (entries.size() >= max_entry_count / shard_count) {
+      evicted = entries.extract(*keys_by_age.front());
+      keys_by_age.pop_front();
     }
-    const auto entry = entries_.emplace(key, std::make_shared<Entry>()).first;
-    keys_by_age_.push_back(&entry->first);
+    const auto entry = entries.emplace(std::move(key), std::make_shared<Entry>()).first;
+    keys_by_age.push_back(&entry->first);
     return entry->second;
   }
 
   const size_t max_entry_count_;
-  std::mutex mutex_;
-  std::unordered_map<std::string, std::shared_ptr<Entry>> entries_;
-  std::deque<const std::string*> keys_by_age_;
+  std::array<Shard, 64> shards_;
 };
 
 }  // namespace exactsplit

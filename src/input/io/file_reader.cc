@@ -87,7 +87,7 @@ FileStatus fetch_object_status(const InputStorage& storage, const std::string& u
 class PosixFileReader final : public FileReader {
  public:
   PosixFileReader(const std::string& uri, const FileStatus& status, const std::filesystem::path& path)
-      : FileReader(uri, status), descriptor_(open_descriptor(uri, path)), has_inode_(has_stable_inodes(descriptor_)) {}
+      : FileReader(uri, status), descriptor_(open_descriptor(uri, path)) {}
   ~PosixFileReader() override {
     const FileOperationScope scope(get_uri());
     ::close(descriptor_);
@@ -129,11 +129,12 @@ class PosixFileReader final : public FileReader {
     const FileOperationScope scope(get_uri());
     struct stat status{};
     if (::fstat(descriptor_, &status) != 0) throw_unreachable(get_uri(), errno);
-    check_same_version(get_uri(), convert_posix_status(status, has_inode_).format_version(), get_version());
+    if (convert_posix_status(status, /*has_inode=*/true).format_version() == get_version()) return;
+    check_same_version(get_uri(), convert_posix_status(status, has_stable_inodes(descriptor_, status)).format_version(),
+                       get_version());
   }
 
   int descriptor_;
-  bool has_inode_;
   mutable std::atomic<bool> has_read_directly_ = false;
   mutable std::atomic<bool> is_in_memory_ = false;
   mutable std::atomic<std::chrono::steady_clock::time_point> next_sample_time_;

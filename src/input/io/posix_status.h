@@ -33,12 +33,12 @@ struct PosixStatus {
 };
 
 // FUSE and SMB clients may number inodes themselves, differently on each machine and after each lookup.
-bool has_stable_inodes(int descriptor);
+bool has_stable_inodes(int descriptor, const struct stat& status);
 
 PosixStatus convert_posix_status(const struct stat& status, bool has_inode);
 
-// Opens `path`, because an NFS client revalidates its cached attributes only then. Follows links. On failure, it sets
-// `error` and returns nothing.
+// Opens `path` unless it is known to be local, because an NFS client revalidates its cached attributes only then.
+// Follows links. On failure, it sets `error` and returns nothing.
 std::optional<PosixStatus> find_posix_status(const std::string& path, std::error_code& error);
 
 }  // namespace exactsplit

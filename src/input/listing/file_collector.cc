@@ -11,6 +11,14 @@
 #include "model/reader_rules.h"
 
 namespace exactsplit {
+namespace {
+
+[[noreturn]] void throw_reached_twice(const std::string& first_uri, const std::string& second_uri) {
+  throw_refused("cannot list input.paths: one file is reached twice, as {} and as {}", quote_text(first_uri),
+                quote_text(second_uri));
+}
+
+}  // namespace
 
 FileCollector::FileCollector(uint32_t reader_version, FileListMemory* memory, uint64_t memory_divisor)
     : reader_version_(reader_version),
@@ -20,23 +28,33 @@ FileCollector::FileCollector(uint32_t reader_version, FileListMemory* memory, ui
 
 void FileCollector::add_file(const std::string& uri, const std::string& identity) {
   file_bytes_ += estimate_file_memory(uri) * (is_local_uri(uri) ? kReportedFileMemoryFactor : 1);
-  is_only_counting_ = is_only_counting_ || !memory_.try_reserve(file_bytes_ / memory_divisor_);
+  listing_bytes_ +=
+      estimate_any_file_memory(uri) * (is_local_uri(uri) ? kReportedFileMemoryFactor : 1) / memory_divisor_;
+  is_only_counting_ = is_only_counting_ || !memory_.try_reserve(listing_bytes_);
   if (is_only_counting_) return used_directories_.clear();
-  const auto [entry, is_new] = uris_by_identity_.emplace(identity, uri);
-  if (!is_new) {
-    // Another worker's files may make it staged for one of the paths, so assemble_inventory checks it.
-    if (reader_rules::kStagedPartitions.applies_to(reader_version_) && entry->second == uri && is_local_uri(uri) &&
-        may_be_staged(uri))
-      return;
-    throw_refused("cannot list input.paths: one file is reached twice, as {} and as {}", quote_text(entry->second),
-                  quote_text(uri));
-  }
-  path_identities_.push_back(&entry->first);
   skipped_files_.add_read_file(uri);
+  if (identity != uri || path_file_index_ > 0) index_files();
+  const File& file = files_.emplace_back(uri, identity == uri ? "" : identity);
+  if (files_by_identity_.empty() && file.identity.empty()) return;
+  const auto [entry, is_new] = files_by_identity_.emplace(file.get_identity(), &file);
+  if (is_new) return;
+  files_.pop_back();
+  // Another worker's files may make it staged for one of the paths, so assemble_inventory checks it.
+  if (!reader_rules::kStagedPartitions.applies_to(reader_version_) || entry->second->uri != uri || !is_local_uri(uri) ||
+      !may_be_staged(uri))
+    throw_reached_twice(entry->second->uri, uri);
+}
+
+void FileCollector::index_files() {
+  if (!files_by_identity_.empty()) return;
+  for (const File& file : files_) {
+    if (!file.uri.empty()) files_by_identity_.emplace(file.get_identity(), &file);
+  }
 }
 
 void FileCollector::add_selected_entry(const std::string& path) {
-  if (!is_only_counting_) used_directories_.insert(path.substr(0, path.rfind('/') + 1));
+  if (!is_only_counting_ && !used_directories_.contains(get_directory(path)))
+    used_directories_.emplace(get_directory(path));
   markers_.add_data_file(path, reader_version_);
 }
 
@@ -85,18 +103,21 @@ bool FileCollector::try_reserve_object(uint64_t listing_bytes, uint64_t file_byt
 }
 
 void FileCollector::remove_staged_partitions() {
+  const auto files = files_ | std::views::drop(path_file_index_);
+  if (std::ranges::none_of(files, may_be_staged, &File::uri)) return;
   StagedPartitions partitions;
-  for (const std::string* identity : path_identities_) partitions.add_file(uris_by_identity_.at(*identity));
-  for (const std::string* identity : path_identities_) {
-    const auto entry = uris_by_identity_.find(*identity);
-    if (partitions.is_staged(entry->second)) uris_by_identity_.erase(entry);
+  for (const File& file : files) partitions.add_file(file.uri);
+  for (File& file : files) {
+    if (!partitions.is_staged(file.uri)) continue;
+    files_by_identity_.erase(file.get_identity());
+    file = {};
   }
 }
 
 void FileCollector::finish_path(const std::string& path, bool has_content) {
   if (is_only_counting_) return;
   if (reader_rules::kStagedPartitions.applies_to(reader_version_)) remove_staged_partitions();
-  path_identities_.clear();
+  path_file_index_ = files_.size();
   if (!checks_directories_) return;
   for (const std::string& directory : std::exchange(used_directories_, {})) markers_.check_ancestors(directory, path);
   if (!has_content && !is_local_uri(path)) {
@@ -107,18 +128,25 @@ void FileCollector::finish_path(const std::string& path, bool has_content) {
 }
 
 std::vector<std::string> FileCollector::take_uris(const CommitReader& read_commit) {
-  if (is_only_counting_)
-    memory_.throw_shortage(std::max(file_bytes_ / memory_divisor_, object_bytes_), file_bytes_ + omitted_bytes_);
+  if (is_only_counting_) memory_.throw_shortage(std::max(listing_bytes_, object_bytes_), file_bytes_ + omitted_bytes_);
   if (checks_directories_ && !commit_paths_.empty()) {
-    const auto identities = std::views::keys(uris_by_identity_);
+    index_files();
+    const auto identities = std::views::keys(files_by_identity_);
     check_no_removed_files(commit_paths_, {identities.begin(), identities.end()}, read_commit);
   }
-  skipped_files_.check_files([this](const std::string& identity) { return uris_by_identity_.contains(identity); });
+  skipped_files_.check_files([this](const std::string& identity) {
+    index_files();
+    return files_by_identity_.contains(identity);
+  });
   std::vector<std::string> uris;
-  uris.reserve(uris_by_identity_.size());
-  for (auto& [identity, uri] : uris_by_identity_) uris.push_back(std::move(uri));
-  uris_by_identity_.clear();
+  uris.reserve(files_.size());
+  files_by_identity_.clear();
+  for (; !files_.empty(); files_.pop_front()) {
+    if (!files_.front().uri.empty()) uris.push_back(std::move(files_.front().uri));
+  }
+  path_file_index_ = 0;
   std::ranges::sort(uris);
+  if (const auto uri = std::ranges::adjacent_find(uris); uri != uris.end()) throw_reached_twice(*uri, *uri);
   return uris;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <set>
 #include <string>
 #include <unordered_map>
@@ -65,6 +66,14 @@ class FileCollector {
   std::vector<std::string> take_uris(const CommitReader& read_commit);
 
  private:
+  struct File {
+    std::string uri;       // Empty if the file is staged.
+    std::string identity;  // Empty if it equals `uri`.
+
+    [[nodiscard]] const std::string& get_identity() const { return identity.empty() ? uri : identity; }
+  };
+
+  void index_files();
   void remove_staged_partitions();
 
   uint32_t reader_version_;
@@ -73,17 +82,20 @@ class FileCollector {
   FileListMemory& memory_;
   uint64_t memory_divisor_;
   uint64_t file_bytes_ = 0;     // The memory of the selected files.
+  uint64_t listing_bytes_ = 0;  // What their listing reserves.
   uint64_t object_bytes_ = 0;   // That of the longest S3 listing.
   uint64_t omitted_bytes_ = 0;  // That of the S3 objects that were not kept, if all are selected.
   bool is_only_counting_ = false;
-  std::unordered_map<std::string, std::string> uris_by_identity_;
-  std::vector<const std::string*> path_identities_;  // The keys that the current path has added.
+  std::deque<File> files_;  // In the order of the listing, in which they are sorted faster than in that of a hash.
+  // Empty until a link or a second path can reach a file again.
+  std::unordered_map<std::string_view, const File*> files_by_identity_;
+  size_t path_file_index_ = 0;  // The first file of the current path.
   DirectoryMarkers markers_;
   SkippedFiles skipped_files_;
   std::unordered_set<std::string> probed_uris_;
   std::set<std::string> commit_paths_;
   // The current path's root, and its directories with selected files or with a write in progress.
-  std::set<std::string> used_directories_;
+  std::set<std::string, std::less<>> used_directories_;
 };
 
 }  // namespace exactsplit

@@ -7,6 +7,7 @@
 #include "common/canonical_json.h"
 #include "common/error.h"
 #include "input/paths/compression_extensions.h"
+#include "input/paths/file_uri.h"
 #include "input/paths/name_pattern.h"
 #include "input/paths/path_pattern.h"
 #include "input/tables/directory_markers.h"
@@ -15,8 +16,6 @@ namespace exactsplit {
 namespace {
 
 std::string_view get_name(std::string_view uri) { return uri.substr(uri.rfind('/') + 1); }
-
-std::string_view get_directory(std::string_view uri) { return uri.substr(0, uri.rfind('/') + 1); }
 
 std::string_view get_extension(std::string_view uri) {
   const std::string_view name = get_name(uri);

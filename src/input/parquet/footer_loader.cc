@@ -5,14 +5,23 @@
 #include "common/io_task_runner.h"
 #include "common/reading_scope.h"
 #include "input/parquet/footer_batch.h"
+#include "input/paths/file_uri.h"
 
 namespace exactsplit {
 namespace {
 
-std::vector<size_t> list_batch_ends(const PinnedFiles& files) {
+bool has_stored_batches(const PinnedFiles& files) {
   const Inventory& inventory = files.get_inventory();
-  if (files.get_storage().store == nullptr || inventory.files.size() < kMinBatchedFileCount ||
-      inventory.column_order.size() < kMinBatchedColumnCount)
+  return files.get_storage().store != nullptr && inventory.files.size() >= kMinBatchedFileCount &&
+         inventory.column_order.size() >= kMinBatchedColumnCount;
+}
+
+std::vector<size_t> list_batch_ends(const PinnedFiles& files) {
+  constexpr size_t kMinNarrowFileCount = 4096;
+  const Inventory& inventory = files.get_inventory();
+  // Plain paths precede all URIs.
+  if (!has_stored_batches(files) &&
+      (inventory.files.size() < kMinNarrowFileCount || is_uri(inventory.files.back().uri)))
     return {};
   return list_footer_batch_ends(inventory.files.size(),
                                 [&](size_t index) -> std::string_view { return inventory.files[index].uri; });
@@ -23,6 +32,7 @@ std::vector<size_t> list_batch_ends(const PinnedFiles& files) {
 FooterLoader::FooterLoader(PinnedFiles& files, JobCache& cache)
     : files_(files),
       cache_(cache),
+      stores_batches_(has_stored_batches(files)),
       batch_ends_(list_batch_ends(files)),
       has_batch_failed_(batch_ends_.size()),
       batches_(batch_ends_.size()),
@@ -31,19 +41,25 @@ FooterLoader::FooterLoader(PinnedFiles& files, JobCache& cache)
           [](const InputFile&, const FileReader& reader) { return read_parquet_footer(reader, FooterCaching::kFind); },
           std::bind_front(&FooterLoader::find_batched_footer, this)) {}
 
+bool FooterLoader::is_loaded_with_previous(size_t file_index) const {
+  return !stores_batches_ && !batch_ends_.empty() && !has_large_footers_ && file_index > 0 &&
+         !std::ranges::binary_search(batch_ends_, file_index);
+}
+
 std::shared_ptr<const ParquetFooter> FooterLoader::find_batched_footer(size_t file_index) {
   if (batch_ends_.empty() || has_large_footers_) return nullptr;
   const size_t batch_index = std::ranges::upper_bound(batch_ends_, file_index) - batch_ends_.begin();
   const Range indices{batch_index == 0 ? 0 : batch_ends_[batch_index - 1], batch_ends_[batch_index]};
   if (has_batch_failed_[batch_index]) return nullptr;
-  std::unique_lock lock(batches_mutex_);
-  std::shared_ptr<const Batch> batch = batches_[batch_index].lock();
+  BatchSlot& slot = batches_[batch_index];
+  std::unique_lock lock(slot.mutex);
+  std::shared_ptr<const Batch> batch = slot.batch.lock();
   lock.unlock();
   if (!batch) {
     batch = find_or_load_batch(batch_index, indices);
     if (!batch) return nullptr;
     lock.lock();
-    batches_[batch_index] = batch;
+    slot.batch = batch;
   }
   return {batch, &(*batch)[file_index - indices.begin]};
 }
@@ -73,7 +89,7 @@ std::shared_ptr<const FooterLoader::Batch> FooterLoader::find_or_load_batch(size
 std::optional<FooterLoader::Batch> FooterLoader::load_batch(const std::string& key, Range file_indices) {
   const auto use_store = [this](const std::function<void(Store&)>& use) {
     try {
-      if (!is_store_unavailable_) use(*files_.get_storage().store);
+      if (stores_batches_ && !is_store_unavailable_) use(*files_.get_storage().store);
     } catch (const Error&) {
       is_store_unavailable_ = true;
     }
@@ -91,7 +107,7 @@ std::optional<FooterLoader::Batch> FooterLoader::read_batch(Range file_indices) 
   Batch batch(file_indices.size());
   std::atomic<uint64_t> size_bytes = 0;
   try {
-    IoTaskRunner().run_parallel(batch.size(), [&](size_t index) {
+    IoTaskRunner(stores_batches_ ? IoTaskRunner::kDefaultThreadCount : 1).run_parallel(batch.size(), [&](size_t index) {
       if (has_large_footers_) return;
       const InputFile& file = files_.get_inventory().files[file_indices.begin + index];
       const auto scope = continue_reading_scope(ReadingScope::get_current(), file.uri, file.version);

@@ -10,7 +10,8 @@
 namespace exactsplit {
 
 // A job's access to the footers of its files. They come from the worker's cache, a batch in the store (footer_batch.h),
-// or the file. It stores the batches that are absent. Thread-safe.
+// or the file. It stores the batches that are absent. Very many narrow files also form batches, only in the cache,
+// whose entries cost more than such a footer. Thread-safe.
 class FooterLoader {
  public:
   // The arguments must outlive the loader.
@@ -19,8 +20,16 @@ class FooterLoader {
   // Throws as read_parquet_footer does, but never for another file or for the store.
   std::shared_ptr<const ParquetFooter> get_footer(size_t file_index) { return footers_.get_object(file_index); }
 
+  // Returns whether a call for the file also loads that of the previous file, on the calling thread.
+  [[nodiscard]] bool is_loaded_with_previous(size_t file_index) const;
+
  private:
   using Batch = std::vector<ParquetFooter>;
+
+  struct BatchSlot {
+    std::mutex mutex;
+    std::weak_ptr<const Batch> batch;
+  };
 
   // These return null or nothing if the files' footers are to be read one by one.
   std::shared_ptr<const ParquetFooter> find_batched_footer(size_t file_index);
@@ -30,10 +39,10 @@ class FooterLoader {
 
   PinnedFiles& files_;
   JobCache& cache_;
+  const bool stores_batches_;
   std::vector<size_t> batch_ends_;  // Empty if the input has no batches.
   std::vector<std::atomic<bool>> has_batch_failed_;
-  std::vector<std::weak_ptr<const Batch>> batches_;
-  std::mutex batches_mutex_;
+  LazyArray<BatchSlot> batches_;
   std::atomic<bool> is_store_unavailable_ = false;
   std::atomic<bool> has_large_footers_ = false;
   FileObjectCache<ParquetFooter> footers_;

@@ -230,7 +230,8 @@ size_t ParquetFooter::find_row_group(uint64_t row) const {
 
 uint64_t ParquetFooter::estimate_memory_bytes() const {
   constexpr uint64_t kBytesPerType = 192;
-  return sizeof(*this) + kBytesPerType * unsupported_types.size() +
+  constexpr uint64_t kAllocatorBytes = 96;
+  return sizeof(*this) + kAllocatorBytes + kBytesPerType * unsupported_types.size() +
          (shares_schema ? 0 : schema->estimate_memory_bytes()) + std::span(first_rows).size_bytes() +
          chunks.estimate_memory_bytes() + std::span(offset_indices).size_bytes();
 }

@@ -236,13 +236,16 @@ void ParquetSource::read_stored_column(const ParquetSliceRead& request, const Pa
     // A legacy calendar is also refused in filtered rows.
     const RangeSet selected_rows = calendar_sink ? RangeSet(slice.rows) : select_read_rows(request, footer);
     if (request.skipped_rows != nullptr) *request.skipped_rows = RangeSet(slice.rows).compute_difference(selected_rows);
+    PageIndex unused_index;
+    PageIndex& page_index =
+        footer.first_rows.back() < PageIndex::kRowStride ? unused_index : page_indices_[slice.file_index];
     uint64_t end_row = slice.rows.begin;
     for (const Range rows : selected_rows.get_ranges()) {
       append_missing(rows.begin - std::exchange(end_row, rows.end), sink);
       const std::vector<Range> runs = deleted_rows.empty() ? std::vector{rows} : deleted_rows.find_stored_runs(rows);
-      read_parquet_runs({reader, footer, page_indices_[slice.file_index], std::ref(find_extent),
-                         std::ref(find_chunk_pages), &page_sizes_, &cache_},
-                        column_index, type, runs, cell_sink);
+      read_parquet_runs(
+          {reader, footer, page_index, std::ref(find_extent), std::ref(find_chunk_pages), &page_sizes_, &cache_},
+          column_index, type, runs, cell_sink);
     }
     append_missing(slice.rows.end - end_row, sink);
   });
@@ -277,7 +280,8 @@ bool ParquetSource::has_parquet_rows(size_t file_index) const {
 void ParquetSource::prefetch_footers(std::span<const FileSlice> slices) {
   if (slices.empty()) return;
   const Range file_indices{slices.front().file_index, slices.back().file_index + 1};
-  const auto load_footer = [this](size_t file_index) {
+  const auto load_footer = [&](size_t file_index) {
+    if (file_index != file_indices.begin && footers_.is_loaded_with_previous(file_index)) return;
     if (has_parquet_rows(file_index)) footers_.get_footer(file_index);
   };
   if (has_parquet_rows(file_indices.begin) && files_.find_prefetch_reader(file_indices.begin)) {

@@ -86,7 +86,7 @@ class ParquetSource {
   const uint64_t max_extent_bytes_;  // Larger parts of a chunk are streamed.
   FooterLoader footers_;
   WorkClaims file_claims_;
-  std::vector<PageIndex> page_indices_;  // For each file.
+  LazyArray<PageIndex> page_indices_;  // For each file.
   PageSizes page_sizes_;
   std::shared_mutex filtered_rows_mutex_;
   std::map<size_t, RangeSet> filtered_rows_;  // By file index. Only long runs and whole slices.

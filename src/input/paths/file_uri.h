@@ -18,4 +18,7 @@ std::string normalize_local_uri(const std::string& uri);
 // URI if `data_directory` is empty.
 std::filesystem::path resolve_file_path(const std::string& uri, const std::filesystem::path& data_directory);
 
+// Returns `uri` through its last "/".
+inline std::string_view get_directory(std::string_view uri) { return uri.substr(0, uri.rfind('/') + 1); }
+
 }  // namespace exactsplit

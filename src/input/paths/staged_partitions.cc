@@ -10,6 +10,7 @@ namespace {
 // Returns the text before "=" of each partition directory of the file `uri`.
 std::set<std::string_view> list_partition_names(std::string_view uri) {
   std::set<std::string_view> names;
+  if (uri.find('=') == std::string_view::npos) return names;
   for (const std::string_view name : split_path(uri.substr(0, uri.rfind('/') + 1))) {
     if (is_partition_name(name)) names.insert(name.substr(0, name.find('=')));
   }
@@ -19,7 +20,8 @@ std::set<std::string_view> list_partition_names(std::string_view uri) {
 }  // namespace
 
 bool may_be_staged(std::string_view uri) {
-  return std::ranges::any_of(list_partition_names(uri), [](std::string_view name) { return name.starts_with('.'); });
+  return (uri.starts_with('.') || uri.find("/.") != std::string_view::npos) &&
+         std::ranges::any_of(list_partition_names(uri), [](std::string_view name) { return name.starts_with('.'); });
 }
 
 void StagedPartitions::add_file(std::string_view uri) {

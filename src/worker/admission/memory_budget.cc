@@ -84,7 +84,7 @@ std::optional<Error> MemoryBudget::find_refusal(const wire::JobSummary& job) con
       can_hold_state(division_.cache_bytes, job.min_state_bytes(), overhead)) {
     return std::nullopt;
   }
-  return create_state_refusal(std::max(max_state_bytes, job.file_list_bytes()), overhead);
+  return create_state_refusal(std::max(max_state_bytes, compute_held_file_list_bytes(job.file_list_bytes())), overhead);
 }
 
 wire::MemoryRefusal MemoryBudget::encode_refusal(const Error& error, const wire::JobSummary& job) const {
@@ -127,7 +127,10 @@ std::shared_ptr<void> MemoryBudget::try_commit_demand(const JobDemand& demand, J
 }
 
 std::shared_ptr<void> MemoryBudget::try_reserve_memory(uint64_t size_bytes, Cache& cache) const {
-  size_bytes = std::min(size_bytes, compute_max_state_bytes(division_.cache_bytes));
+  // The peak of a file list may exceed the limit of a state.
+  if (!can_hold_file_list(division_.cache_bytes, size_bytes) ||
+      size_bytes > compute_max_committed_bytes(division_.cache_bytes))
+    size_bytes = std::min(size_bytes, compute_max_state_bytes(division_.cache_bytes));
   const auto reservation = std::make_shared<JobCache>(cache);
   if (!reservation->try_commit_memory(size_bytes, /*state_bytes=*/0)) return nullptr;
   reservation->resize_state_reservation(size_bytes);

@@ -94,7 +94,7 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
 void JobHost::handle_tick(Seconds elapsed) {
   if (const JobCache& cache = loader_->get_cache();
       executor_ && !cache.has_room_for_state(cache.get_capacity_bytes() / 2))
-    context_.resources.services.object_relay.evict_unused_manifest();
+    context_.resources.services.object_relay.evict_unused_objects();
   if (const std::optional<double> fraction = progress_.find_fraction())
     admission_.get_ticket().record_progress(*fraction);
   update_participant([this, elapsed](Participant& participant) {

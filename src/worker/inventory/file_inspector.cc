@@ -53,32 +53,33 @@ std::optional<Inventory> delegate_inventory(const InspectionPool& pool, const st
 std::vector<InputFile> pin_listed_files(const InputStorage& storage, const InspectionPool& pool,
                                         const nlohmann::json& job_document, const JobInput& input,
                                         const PathListing& listing, TaskRunner& task_runner, bool lacks_files) {
-  std::vector<std::string> uris;
-  std::vector<std::string> absent_uris;
-  ListedStatuses statuses;
-  listing.visit_files([&](const ListedEntry& file) {
-    check_uri_encoding(file.path);
-    std::string version = file.status.format_version();
-    (lacks_files && !has_listed_version(storage, file.path, version) ? absent_uris : uris).push_back(file.path);
-    statuses[file.path] = {std::move(version), file.status.size_bytes};
+  size_t file_count = 0;
+  listing.visit_files([&](const ListedEntry& /*entry*/) { ++file_count; });
+  std::vector<InputFile> own_files;
+  own_files.reserve(file_count);
+  std::vector<InputFile> absent_files;
+  listing.visit_files([&](const ListedEntry& entry) {
+    check_uri_encoding(entry.path);
+    InputFile file{.uri = entry.path, .version = entry.status.format_version(), .size_bytes = entry.status.size_bytes};
+    (lacks_files && !has_listed_version(storage, file.uri, file.version) ? absent_files : own_files)
+        .push_back(std::move(file));
   });
   std::vector<InputFile> files;
-  if (!absent_uris.empty()) files = collect_from_peers(pool, job_document, absent_uris, statuses);
+  if (!absent_files.empty()) files = collect_from_peers(pool, job_document, absent_files);
   std::ranges::sort(files, {}, &InputFile::uri);
-  for (const std::string& uri : absent_uris) {
-    if (std::ranges::binary_search(files, uri, {}, &InputFile::uri)) continue;
+  for (InputFile& file : absent_files) {
+    if (std::ranges::binary_search(files, file.uri, {}, &InputFile::uri)) continue;
     try {
-      check_read_permission(uri, {});
-      check_same_version(uri, fetch_file_status(uri, storage).version, statuses.at(uri).version);
+      check_read_permission(file.uri, {});
+      check_same_version(file.uri, fetch_file_status(file.uri, storage).version, file.version);
     } catch (const Error& error) {
       if (error.get_kind() != ErrorKind::kUnavailable) throw;
       throw_unavailable("{}; no other reachable worker has its listed version", error.what());
     }
-    uris.push_back(uri);
+    own_files.push_back(std::move(file));
   }
-  std::ranges::sort(uris);
-  std::vector<InputFile> own_files =
-      inspect_with_peers(storage, pool, job_document, input.csv, uris, statuses, task_runner);
+  if (!std::ranges::is_sorted(own_files, {}, &InputFile::uri)) std::ranges::sort(own_files, {}, &InputFile::uri);
+  own_files = inspect_with_peers(storage, pool, job_document, input.csv, std::move(own_files), task_runner);
   if (files.empty()) return own_files;
   std::ranges::move(own_files, std::back_inserter(files));
   std::ranges::sort(files, {}, &InputFile::uri);
@@ -170,7 +171,8 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
   std::vector<std::string> remote_paths = input.paths;
   std::erase_if(remote_paths, [](const std::string& path) { return is_plain_path(path) || is_local_uri(path); });
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {
-    return inspect_with_peers(storage, pool_, job_document, input.csv, uris, statuses, task_runner);
+    return inspect_with_peers(storage, pool_, job_document, input.csv, create_listed_files(uris, statuses),
+                              task_runner);
   };
   std::vector<InputFile> files;
   if (!remote_paths.empty())

@@ -7,12 +7,11 @@
 
 namespace exactsplit {
 
-FooterRecorder::FooterRecorder(const InputStorage& storage, std::span<const std::string> uris,
-                               std::span<const InputFile> files, bool is_enabled)
+FooterRecorder::FooterRecorder(const InputStorage& storage, std::span<const InputFile> files, bool is_enabled)
     : storage_(storage),
       files_(files),
-      batch_ends_(list_footer_batch_ends(is_enabled && storage.store != nullptr ? uris.size() : 0,
-                                         [&](size_t index) -> std::string_view { return uris[index]; })),
+      batch_ends_(list_footer_batch_ends(is_enabled && storage.store != nullptr ? files.size() : 0,
+                                         [&](size_t index) -> std::string_view { return files[index].uri; })),
       recorded_counts_(batch_ends_.size()) {}
 
 size_t FooterRecorder::round_up_to_batch(size_t end) const {

@@ -14,10 +14,9 @@ namespace exactsplit {
 // the job need not read them again. Thread-safe.
 class FooterRecorder {
  public:
-  // `uris` are sorted, and begin and end with a batch. `files` receives their results. The arguments must outlive the
+  // `files` are sorted by URI, begin and end with a batch, and receive their results. The arguments must outlive the
   // recorder, which does nothing unless `is_enabled`.
-  FooterRecorder(const InputStorage& storage, std::span<const std::string> uris, std::span<const InputFile> files,
-                 bool is_enabled);
+  FooterRecorder(const InputStorage& storage, std::span<const InputFile> files, bool is_enabled);
 
   // Returns the least end of a batch from `end` on, or `end` itself if the recorder is disabled.
   [[nodiscard]] size_t round_up_to_batch(size_t end) const;

@@ -58,7 +58,7 @@ HeldFiles inspect_held_files(const HeldFilesRequest& request, const InputStorage
     return true;
   };
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {
-    return inspect_batch(uris, statuses, input.csv, storage, get_default_pin(input));
+    return inspect_batch(create_listed_files(uris, statuses), input.csv, storage, get_default_pin(input));
   };
   held.inspected.files = pin_input_snapshot(paths, storage, input.reader_version, pin_files,
                                             {.memory = &memory, .denial_message = &held.listing_denial}, is_omitted);

@@ -35,18 +35,16 @@ InspectedFiles inspect_requested_files(const InspectFilesRequest& request, const
   memory.reserve_bytes(kReportedFileMemoryFactor * std::transform_reduce(request.uris.begin(), request.uris.end(),
                                                                          uint64_t{0}, std::plus(),
                                                                          estimate_file_memory));
-  std::vector<std::string> uris;
-  ListedStatuses statuses;
+  std::vector<InputFile> files;
   for (size_t index = 0; index < request.uris.size(); ++index) {
     const std::string& uri = request.uris[index];
-    if (index < request.versions.size()) {
-      if (!has_listed_version(storage, uri, request.versions[index])) continue;
-      statuses[uri] = {.version = request.versions[index], .size_bytes = UINT64_MAX};
-    }
-    uris.push_back(uri);
+    const bool has_version = index < request.versions.size();
+    // The sender of an optional request needs all files, and their inspection checks the versions.
+    if (has_version && !request.is_optional && !has_listed_version(storage, uri, request.versions[index])) continue;
+    files.push_back({.uri = uri, .version = has_version ? request.versions[index] : "", .size_bytes = UINT64_MAX});
   }
   const auto rate_share = storage.s3_client ? storage.s3_client->divide_request_rate(request.worker_count) : nullptr;
-  return {inspect_batch(uris, statuses, parse_job(request.job).input.csv, storage, LocalPin::kContent,
+  return {inspect_batch(std::move(files), parse_job(request.job).input.csv, storage, LocalPin::kContent,
                         request.stores_footers)};
 }
 

@@ -176,16 +176,16 @@ bool InventoryService::has_inventory(const std::string& digest) {
 
 void InventoryService::store_inventory(const Inventory& inventory) {
   record_content_use(store_, get_inventory_key(inventory.digest));
-  put_inventory(inventory, encode_inventory(inventory));
+  put_inventory(inventory);
   store_.confirm_puts();
 }
 
-void InventoryService::put_inventory(const Inventory& inventory, ByteView bytes) {
+Bytes InventoryService::put_inventory(const Inventory& inventory) {
   // An earlier release refuses a job whose inventory has a later format, but waits if the object has a later version.
   const uint32_t object_version = inventory.reader_version > kReaderVersionOfRelease05   ? 3
                                   : inventory.reader_version > kReaderVersionOfRelease04 ? 2
                                                                                          : 1;
-  put_content_without_barrier(store_, get_inventory_key(inventory.digest), bytes, object_version);
+  return put_moved_content(store_, get_inventory_key(inventory.digest), encode_inventory(inventory), object_version);
 }
 
 std::shared_ptr<const Inventory> InventoryService::create_inventory(const nlohmann::json& job_document,
@@ -200,10 +200,9 @@ std::shared_ptr<const Inventory> InventoryService::create_inventory(const nlohma
   }
   const auto inventory =
       std::make_shared<const Inventory>(file_inspector_.build_inventory(job_document, view, task_runner, memory));
-  const Bytes bytes = encode_inventory(*inventory);
-  put_inventory(*inventory, bytes);
-  object_relay_.cache_object(get_inventory_key(inventory->digest), bytes);
+  Bytes bytes = put_inventory(*inventory);
   cache_inventory(inventory, bytes.size());
+  object_relay_.cache_object(get_inventory_key(inventory->digest), std::move(bytes));
   return inventory;
 }
 
@@ -215,7 +214,7 @@ std::shared_ptr<const Inventory> InventoryService::create_viewed_inventory(const
   const auto view = has_plain_paths(input) ? std::optional(file_inspector_.view_paths(input, memory)) : std::nullopt;
   auto inventory = create_inventory(job_document, task_runner, memory, view ? &*view : nullptr);
   record_content_use(store_, get_inventory_key(inventory->digest));
-  if (!store_.contains(get_inventory_key(inventory->digest))) put_inventory(*inventory, encode_inventory(*inventory));
+  if (!store_.contains(get_inventory_key(inventory->digest))) put_inventory(*inventory);
   store_.confirm_puts();
   return inventory;
 }
@@ -233,7 +232,7 @@ std::shared_ptr<const Inventory> InventoryService::load_inventory(const std::str
   const std::string key = get_inventory_key(digest);
   // With an upstream worker, the job's admission has checked the size.
   if (!upstream) {
-    constexpr uint64_t kMinBytesPerStoredByte = 4;
+    constexpr uint64_t kMinBytesPerStoredByte = 2;
     constexpr uint64_t kMaxBytesPerStoredByte = 20;
     const uint64_t stored_bytes = get_content_object_size(store_, key).value_or(0);
     memory.reserve_bytes(kMinBytesPerStoredByte * stored_bytes, kMaxBytesPerStoredByte * stored_bytes);

@@ -84,7 +84,8 @@ class InventoryService {
   std::shared_ptr<const Inventory> create_job_inventory(const JobRecord& record, TaskRunner& task_runner,
                                                         FileListMemory& memory);
   void cache_inventory(const std::shared_ptr<const Inventory>& inventory, uint64_t encoded_bytes);
-  void put_inventory(const Inventory& inventory, ByteView bytes);
+  // Returns its encoding.
+  Bytes put_inventory(const Inventory& inventory);
 
   Store& store_;
   JobStore& job_store_;

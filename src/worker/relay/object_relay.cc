@@ -124,10 +124,10 @@ void ObjectRelay::decode_object(const std::string& key, const std::optional<Work
   }
 }
 
-void ObjectRelay::evict_unused_manifest() {
+void ObjectRelay::evict_unused_objects() {
   if (const auto key = manifests_.find_unused_oversized_key()) manifests_.erase(*key);
   const auto key = objects_.find_unused_oversized_key();
-  if (key && key->starts_with("manifests/") && !manifests_.find(*key)) objects_.erase(*key);
+  if (key && !key->starts_with("records/") && !manifests_.find(*key)) objects_.erase(*key);
 }
 
 void ObjectRelay::cache_object(const std::string& key, Bytes bytes) {

@@ -51,9 +51,9 @@ class ObjectRelay {
   void cache_object(const std::string& key, Bytes bytes);
 
   void evict_object(const std::string& key) { objects_.erase(key); }
-  // Evicts a manifest that is too large for `cache_bytes`, unless a job or request uses it. Nothing reserves its
-  // memory.
-  void evict_unused_manifest();
+  // Evicts a manifest or an inventory that is too large for `cache_bytes`, unless a job or request uses it. Nothing
+  // reserves its memory.
+  void evict_unused_objects();
 
   // Throws kRefused, with the cause kMemoryLimit, if `stored_size` is too large for `memory_limit`.
   void check_manifest_size(const std::string& digest, uint64_t stored_size) const;

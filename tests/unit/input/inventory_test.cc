@@ -152,9 +152,61 @@ TEST(FileEntryTest, EqualsCanonicalJsonForEveryAsciiCharacterAndMember) {
   }
   for (const InputFile& file : files) {
     Bytes entry;
-    append_file_entry(file, entry);
+    FileEntryWriter().append_entry(file, entry);
     EXPECT_EQ(entry, encode_canonical_json(file));
   }
+}
+
+std::vector<InputFile> create_runs_of_files() {
+  const std::vector<std::vector<TableConstant>> constants = {
+      {}, {{0, 0.0}}, {{0, -0.0}}, {{0, std::string(R"("row_count":1},{"files":[\)")}}, {{0, int64_t{1}}, {1, true}}};
+  std::vector<InputFile> files;
+  for (size_t index = 0; index < 40; ++index) {
+    files.push_back({.uri = fmt::format("/{:02}{}", index, index % 7 == 0 ? R"(","row_count":})" : ""),
+                     .version = "1",
+                     .size_bytes = index,
+                     .row_count = index + 1,
+                     .constants = constants[index / 3 % constants.size()],
+                     .deleted_rows = index % 11 == 4 ? DeletedRows(std::vector<uint64_t>{0}) : DeletedRows(),
+                     .lacks_partition_columns = index / 17 == 1});
+  }
+  return files;
+}
+
+Bytes encode_entries(const std::vector<InputFile>& files) {
+  FileEntryWriter writer;
+  Bytes bytes;
+  for (const InputFile& file : files) writer.append_entry(file, bytes += bytes.empty() ? "" : ",");
+  return bytes;
+}
+
+TEST(FileEntryTest, RunsEqualCanonicalJsonAndDecodeToTheirFiles) {
+  const std::vector<InputFile> files = create_runs_of_files();
+  const Bytes bytes = encode_entries(files) + ']';
+  EXPECT_EQ('[' + bytes, encode_canonical_json(files));
+  std::vector<InputFile> decoded;
+  ByteView remainder = bytes;
+  EXPECT_EQ(decode_file_entries(remainder, decoded), nullptr);
+  EXPECT_EQ(remainder, "]");
+  EXPECT_EQ(decoded, files);
+  EXPECT_EQ(encode_entries(decoded) + ']', bytes);
+}
+
+TEST(FileEntryTest, ChangedBytesThatEncodeAgainHaveTheFilesOfTheJsonParser) {
+  const Bytes original = encode_entries(create_runs_of_files());
+  size_t accepted_count = 0;
+  for (size_t offset = 0; offset < original.size(); ++offset) {
+    for (const char byte : std::string_view("0\"\\}")) {
+      Bytes bytes = original;
+      bytes[offset] = byte;
+      std::vector<InputFile> files;
+      ByteView remainder = bytes;
+      if (decode_file_entries(remainder, files) || bytes == original || encode_entries(files) != bytes) continue;
+      ++accepted_count;
+      ASSERT_EQ(files, nlohmann::json::parse('[' + bytes + ']').get<std::vector<InputFile>>()) << offset << byte;
+    }
+  }
+  EXPECT_GT(accepted_count, 100);
 }
 
 TEST_F(DatasetTest, ReadsS3ObjectsAndRefusesAReplacedOne) {

@@ -26,7 +26,7 @@ struct LiveEntries {
 
 // Deleted rows take about as much memory as their files have bytes.
 uint64_t estimate_entry_memory(const IcebergEntry& entry) {
-  if (entry.content == IcebergContent::kData) return estimate_file_memory(entry.path);
+  if (entry.content == IcebergContent::kData) return estimate_any_file_memory(entry.path);
   const uint64_t row_bytes = entry.content == IcebergContent::kEqualityDeletes ? 0 : entry.size_bytes;
   return 2 * sizeof(entry) + entry.path.size() + entry.referenced_path.size() + std::min(row_bytes, kMaxEstimateBytes);
 }
