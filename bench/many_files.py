@@ -4,6 +4,7 @@ Each file has 24 rows, and differs from the others in one value. With many colum
 "Times the footers" is about how often each is read: the bytes that the workers have read from any file or socket,
 divided by the footers' size. Examples:
     python bench/many_files.py --files 1000000 --columns 4 --baseline OLD_PROGRAM
+    .env-iceberg/bin/python bench/many_files.py --table iceberg
     python bench/many_files.py --files 100000 --columns 2004 --workers 8 --memory-limit 4GiB
 """
 
@@ -15,11 +16,11 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-import psutil
 import pyarrow as pa
 import pyarrow.parquet
 from job_runner import JobRunner, create_runner
 from measurement import Sample, check_digests, create_parser, print_table, run_alternately
+from table_metadata import METADATA_WRITERS
 
 PLACEHOLDER = struct.pack("<d", 0.123456789)
 ROW_COUNT = 24
@@ -40,7 +41,7 @@ def encode_template(column_count: int) -> bytes:
     return stream.getvalue().to_pybytes()
 
 
-def write_input(directory: Path, file_count: int, template: bytes) -> Path:
+def write_input(directory: Path, file_count: int, template: bytes, table_format: str | None) -> Path:
     """Write the files unless they exist, and return the job's path. Only the pages that the job reads take space."""
     job = directory / "job.json"
     if job.exists():
@@ -54,6 +55,9 @@ def write_input(directory: Path, file_count: int, template: bytes) -> Path:
         with path.open("wb", buffering=0) as file:
             file.write(content[: min(4096, footer_offset)])
             os.pwrite(file.fileno(), content[footer_offset:], footer_offset)
+    if table_format:
+        schema = pyarrow.parquet.read_schema(pa.BufferReader(template))
+        METADATA_WRITERS[table_format](directory.absolute() / "data", schema, ROW_COUNT)
     document = {
         "input": {"paths": ["data"]},
         "label": {"column": "accepted"},
@@ -70,9 +74,13 @@ def get_footer_size(content: bytes) -> int:
 
 
 def count_read_bytes(runner: JobRunner) -> int:
-    workers = (process for process in psutil.process_iter(["cmdline"]) if "worker" in (process.info["cmdline"] or ()))
-    own_workers = (worker for worker in workers if str(runner.directory) in " ".join(worker.info["cmdline"]))
-    return sum(worker.io_counters().read_chars for worker in own_workers)
+    byte_count = 0
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            command = (process / "cmdline").read_bytes()
+            if b"\0worker\0" in command and bytes(runner.directory) in command:
+                byte_count += int((process / "io").read_text().split()[1])  # rchar
+    return byte_count
 
 
 def main() -> None:
@@ -80,13 +88,14 @@ def main() -> None:
     parser.add_argument("--baseline", type=Path, help="another program")
     parser.add_argument("--files", type=int, default=200_000)
     parser.add_argument("--columns", type=int, default=4, help="at least 4")
+    parser.add_argument("--table", choices=METADATA_WRITERS, help="make the files a table of this format")
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--memory-limit", default="1GiB")
     parser.add_argument("--baseline-memory-limit", help="default: --memory-limit")
     arguments = parser.parse_args()
     template = encode_template(arguments.columns)
-    directory = arguments.data_directory / f"files-{arguments.files}-{arguments.columns}"
-    job = write_input(directory, arguments.files, template)
+    directory = arguments.data_directory / f"{arguments.table or 'files'}-{arguments.files}-{arguments.columns}"
+    job = write_input(directory, arguments.files, template, arguments.table)
     ratios: dict[str, list[str]] = {}
 
     def time_job(name: str, program: Path, memory_limit: str) -> Sample:
