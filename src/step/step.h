@@ -75,6 +75,7 @@ struct JobOutput {
   Bytes result;            // What `exactsplit result` prints, such as the policy bytes.
   nlohmann::json details;  // An object that is stored in the outcome: row_count, manifest, data_fingerprint.
   nlohmann::json statistics = nlohmann::json::object();  // Further members of the run report.
+  bool is_manifest_retained = false;                     // By try_retain_small_content.
 };
 
 // The sequence of steps of one job. Every member runs its own copy, whose state is a pure function of the JobContext

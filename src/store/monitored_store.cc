@@ -76,6 +76,9 @@ class MonitoredStore final : public Store {
   bool probe_object(const std::string& key) override {
     return monitor_call(Operation::kLookup, key, [&] { return store_->probe_object(key); });
   }
+  std::optional<Bytes> probe_small_object(const std::string& key, uint64_t max_size) override {
+    return monitor_call(Operation::kRead, key, [&] { return store_->probe_small_object(key, max_size); });
+  }
   std::vector<StoreEntry> list(const std::string& prefix) override {
     return monitor_call(Operation::kList, prefix, [&] { return store_->list(prefix); });
   }

@@ -590,7 +590,12 @@ std::optional<S3ObjectInfo> S3Client::probe_object(const S3Location& location) {
 }
 
 std::optional<Bytes> S3Client::get_object(const S3Location& location) {
-  const auto request = create_request<s3::GetObjectRequest>(location);
+  return get_object_prefix(location, UINT64_MAX);
+}
+
+std::optional<Bytes> S3Client::get_object_prefix(const S3Location& location, uint64_t max_size) {
+  auto request = create_request<s3::GetObjectRequest>(location);
+  if (max_size != UINT64_MAX) request.SetRange(fmt::format("bytes=0-{}", max_size - 1));
   Bytes bytes;
   const auto send_request = [&] {
     auto outcome =
@@ -603,6 +608,7 @@ std::optional<Bytes> S3Client::get_object(const S3Location& location) {
   const auto outcome =
       implementation_->send_until_confirmed(send_request, [&](const auto&) { return compute_checksum(bytes); });
   if (is_object_absent(outcome)) return std::nullopt;
+  if (max_size != UINT64_MAX && has_error_status(outcome, HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE)) return "";
   check_outcome(outcome, "read", location);
   return bytes;
 }

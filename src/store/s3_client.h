@@ -90,6 +90,8 @@ class S3Client {
   [[nodiscard]] std::optional<S3ObjectInfo> probe_object(const S3Location& location);
 
   [[nodiscard]] std::optional<Bytes> get_object(const S3Location& location);
+  // The same for the first `max_size` bytes, which is positive. A server that ignores the range returns more.
+  [[nodiscard]] std::optional<Bytes> get_object_prefix(const S3Location& location, uint64_t max_size);
 
   // Fills `destination` from `offset` on. The range must lie inside the object. Returns false if the object is absent
   // or its ETag differs from `etag`. Calls `count_response`, if it is set, after each successful request.

@@ -91,6 +91,12 @@ class S3Store final : public Store {
     return call_client(&S3Client::head_object, get_location(key)).has_value();
   }
 
+  std::optional<Bytes> probe_small_object(const std::string& key, uint64_t max_size) override {
+    std::optional<Bytes> object = call_client(&S3Client::get_object_prefix, get_location(key), max_size + 1);
+    if (!object || object->size() > max_size) return std::nullopt;
+    return decode_object(key, std::move(*object));
+  }
+
   std::vector<StoreEntry> probe_prefix(const std::string& prefix) override {
     validate_key_prefix(prefix);
     std::vector<StoreEntry> entries;

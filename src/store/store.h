@@ -92,6 +92,12 @@ class Store {
   [[nodiscard]] virtual bool probe_object(const std::string& key) { return contains(key); }
   [[nodiscard]] virtual std::vector<StoreEntry> probe_prefix(const std::string& prefix) { return list(prefix); }
 
+  // Like get_without_barrier, in one request without a lookup of the size. confirm_puts makes the object durable.
+  // Returns nothing if it is absent or exceeds `max_size`, and always for a store whose lookups are cheap.
+  [[nodiscard]] virtual std::optional<Bytes> probe_small_object(const std::string& /*key*/, uint64_t /*max_size*/) {
+    return std::nullopt;
+  }
+
   // Like list, or like probe_prefix if `is_probe`, but holds no more than a page of entries. Their order is arbitrary.
   // They may include a concurrently replaced object twice, and the empty objects by which S3 tools mark directories.
   using EntryVisitor = std::function<void(const StoreEntry&)>;

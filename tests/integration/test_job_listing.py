@@ -57,6 +57,20 @@ def test_job_that_a_restore_removes_is_not_listed_as_unreadable(stored_job):
     assert b"during the listing" in response.body
 
 
+def test_listed_outcome_is_shown_after_a_barrier(stored_job):
+    proxy, worker, status = stored_job
+    requests = []
+
+    def record_request(handler):
+        requests.append((handler.operation, handler.key))
+        handler.forward_request()
+
+    proxy.serve_request = record_request
+    assert worker.request_document("/v1/jobs") == {"jobs": [status]}
+    index = requests.index(("GET", f"store/outcomes/{status['id']}"))
+    assert any(operation == "PUT" and key.startswith("store/.barriers/") for operation, key in requests[index:])
+
+
 def test_large_store_is_listed_in_full_once_for_each_copy(tmp_path):
     store_directory = tmp_path / "minio/data" / BUCKET / "store"
     with (

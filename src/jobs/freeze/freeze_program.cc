@@ -8,6 +8,7 @@
 #include "model/manifest_encoding.h"
 #include "model/reader_rules.h"
 #include "scoring/randomization/confounding.h"
+#include "store/concurrent_calls.h"
 #include "store/content_object.h"
 
 namespace exactsplit {
@@ -117,12 +118,17 @@ JobOutput FreezeProgram::build_output() {
   // its retained copy.
   const std::string key = get_manifest_key(digest);
   const auto is_expected = [this](ByteView bytes) { return is_encoding_of(bytes, *manifest_); };
-  if (!context_.job->manifest ||
-      (!has_content(*context_.store, key, is_expected) &&
-       (context_.store->contains(key) || !has_content(*context_.store, kRetainedPrefix + key, is_expected))))
-    put_content_without_barrier(*context_.store, key, encode_manifest(*manifest_));
-  return {digest + "\n",
-          {{"row_count", totals_.row_count}, {"filtered_row_count", totals_.filtered_row_count}, {"manifest", digest}}};
+  JobOutput output{
+      digest + "\n",
+      {{"row_count", totals_.row_count}, {"filtered_row_count", totals_.filtered_row_count}, {"manifest", digest}}};
+  Store& store = *context_.store;
+  if (context_.job->manifest && (has_content(store, key, is_expected) ||
+                                 (!store.contains(key) && has_content(store, kRetainedPrefix + key, is_expected))))
+    return output;
+  const Bytes bytes = encode_manifest(*manifest_);
+  run_concurrently([&] { put_content_without_barrier(store, key, bytes); },
+                   [&] { output.is_manifest_retained = try_retain_small_content(store, key, bytes); });
+  return output;
 }
 
 }  // namespace exactsplit

@@ -235,10 +235,16 @@ HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
 }
 
 // Returns the batch of `job_ids` that starts at `begin`, as a part of the listing's text.
-Bytes format_job_batch(ApiContext& context, const std::vector<std::string>& job_ids, size_t begin) {
-  std::vector<Bytes> statuses(std::min(kListingBatchSize, job_ids.size() - begin));
+Bytes format_job_batch(ApiContext& context, const std::vector<std::string>& job_ids, size_t begin,
+                       const RecordsById& records = {}) {
+  std::vector<Bytes> statuses = context.services.job_store.describe_finished_jobs(
+      std::span(job_ids).subspan(begin, std::min(kListingBatchSize, job_ids.size() - begin)), records,
+      [](const JobRecord& record, const Outcome& outcome) {
+        return create_json_response(describe_job(record, &outcome)).body;
+      });
   IoTaskRunner().run_parallel(statuses.size(), [&](size_t index) {
-    statuses[index] = create_json_response(describe_listed_job(context, job_ids[begin + index])).body;
+    if (statuses[index].empty())
+      statuses[index] = create_json_response(describe_listed_job(context, job_ids[begin + index])).body;
     statuses[index].pop_back();  // The newline.
   });
   return fmt::format("{}{}{}", begin == 0 ? R"({"jobs":[)" : ",", fmt::join(statuses, ","),
@@ -247,9 +253,10 @@ Bytes format_job_batch(ApiContext& context, const std::vector<std::string>& job_
 
 HttpResponse list_jobs(ApiContext& context, const HttpRequest& request) {
   const size_t limit = get_query_integer(request, kLimitParameter);
-  auto job_ids =
-      may_read_all(request) ? context.services.job_store.list_jobs(limit) : list_readable_jobs(context, request, limit);
-  Bytes first_batch = format_job_batch(context, job_ids, 0);
+  RecordsById records;
+  auto job_ids = may_read_all(request) ? context.services.job_store.list_jobs(limit, &records)
+                                       : list_readable_jobs(context, request, limit);
+  Bytes first_batch = format_job_batch(context, job_ids, 0, records);
   if (job_ids.size() <= kListingBatchSize) return {.body = std::move(first_batch)};
   return {.read_chunk = [&context, job_ids = std::move(job_ids), first_batch = std::move(first_batch),
                          next_index = size_t{0}]() mutable -> std::optional<Bytes> {

@@ -125,6 +125,16 @@ void DatasetLoader::restore_inventory() {
     resources_.services.inventory_service.store_inventory(*inventory);
 }
 
+bool DatasetLoader::try_retain_small_inventory() {
+  constexpr uint64_t kMaxPeakBytes = uint64_t{2} << 20;
+  std::unique_lock lock(mutex_);
+  if (!file_list_ || file_list_->peak_bytes > kMaxPeakBytes) return false;
+  const auto inventory = file_list_->inventory;
+  lock.unlock();
+  return try_retain_small_content(resources_.services.store, "inventories/" + inventory->digest,
+                                  encode_inventory(*inventory));
+}
+
 std::shared_ptr<Dataset> DatasetLoader::find_shared_dataset() const {
   const std::lock_guard lock(mutex_);
   return file_list_ ? file_list_->dataset : nullptr;

@@ -36,6 +36,8 @@ class DatasetLoader {
 
   // Stores the inventory again if a restore from a backup has removed it, or if it is corrupt.
   void restore_inventory();
+  // Calls try_retain_small_content for the inventory, if it is loaded.
+  bool try_retain_small_inventory();
 
   // Returns null if no dataset is kept. Does not block. Before mark_in_use, only the event loop may use the result.
   [[nodiscard]] const Dataset* find_dataset() const { return find_shared_dataset().get(); }

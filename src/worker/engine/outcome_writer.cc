@@ -14,13 +14,14 @@
 namespace exactsplit {
 namespace {
 
-Outcome create_outcome(StepExecutor& executor, const std::optional<Error>& error) {
+Outcome create_outcome(StepExecutor& executor, const std::optional<Error>& error, bool& is_manifest_retained) {
   if (error) {
     return {.state = error->get_kind() == ErrorKind::kRefused ? OutcomeState::kRefused : OutcomeState::kFailed,
             .error = error->what(),
             .cause = error->get_cause()};
   }
   JobOutput output = executor.build_output();
+  is_manifest_retained = output.is_manifest_retained;
   return {.state = OutcomeState::kSucceeded,
           .result = std::move(output.result),
           .details = std::move(output.details),
@@ -56,20 +57,30 @@ void save_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& 
   const auto record = loader.get_definition().load_record();
   loader.evict_encoded_manifest();
   Outcome outcome;
-  std::optional<VerifiedObject> manifest_copy;
+  BundleCopies copies;
+  bool is_manifest_retained = false;
+  bool is_inventory_retained = false;
+  // After a restore, a job that has written _SUCCESS has a new host or a later epoch.
+  const bool may_be_restored = !completion.is_first_run || (completion.plan && completion.plan->get_epoch() > 1);
+  // Only then will the program retain its manifest, and has no other worker saved the job.
+  const bool retains_bundle = !may_be_restored && !completion.error &&
+                              get_program_traits(record->kind).freezes_columns &&
+                              !record->job_document.contains("manifest");
   const auto restore_inventory = [&] { loader.get_dataset_loader().restore_inventory(); };
-  const auto build_outcome = [&] { outcome = create_outcome(*completion.executor, completion.error); };
+  const auto build_outcome = [&] {
+    outcome = create_outcome(*completion.executor, completion.error, is_manifest_retained);
+  };
   if (get_program_traits(record->kind).writes_output) {
     // The output's commit names the inventory.
     restore_inventory();
     build_outcome();
   } else {
-    run_concurrently(restore_inventory, build_outcome,
-                     [&] { manifest_copy = verify_manifest_copy(completion, loader); });
+    run_concurrently(
+        restore_inventory, build_outcome, [&] { copies.manifest = verify_manifest_copy(completion, loader); },
+        [&] { is_inventory_retained = retains_bundle && loader.get_dataset_loader().try_retain_small_inventory(); });
+    copies.are_stored = is_manifest_retained && is_inventory_retained;
   }
   if (!is_record_stored.get()) return;
-  // After a restore, a job that has written _SUCCESS has a new host or a later epoch.
-  const bool may_be_restored = !completion.is_first_run || (completion.plan && completion.plan->get_epoch() > 1);
   outcome = resolve_outcome(
       loader.get_store(), loader.get_storage(), job_store, *record, std::move(outcome),
       [&loader] { return loader.get_definition().load_record(); },
@@ -80,7 +91,7 @@ void save_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& 
   report.add_missing_plans(std::bind_front(&RecoveryStore::try_load_plan, loader.get_recovery_store()));
   outcome.run_report.update(
       report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000));
-  const auto saved = call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome), manifest_copy); });
+  const auto saved = call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome), copies); });
   log_info(loader.get_job_id(), "outcome is durable: {}", get_state_name(saved->state));
 }
 

@@ -269,9 +269,13 @@ std::shared_ptr<const JobRecord> JobStore::fetch_record(const std::string& job_i
 
 // The put of an outcome may be delayed until a backup has replaced the store. That store lacks the marker, whose key is
 // never used again, so the outcome stays without effect there.
-void JobStore::mark_save(const JobRecord& record, Outcome& outcome) {
+void JobStore::put_save_marker(const JobRecord& record, Outcome& outcome) {
   outcome.save_id = encode_hex(generate_random_bytes(8));
   store_.put_unconfirmed(get_save_key(record, outcome), encode_object(""));
+}
+
+// After the marker's put, this shows that every store with the marker also has the copies.
+void JobStore::check_bundle_copies(const JobRecord& record, const Outcome& outcome) {
   visit_bundle_keys(outcome, [&](const std::string& key) {
     if (!store_.contains(kRetainedPrefix + key)) {
       throw_unavailable("cannot save the outcome of job_id={}: the store has lost key={}", record.id, key);
@@ -284,7 +288,7 @@ bool JobStore::is_save_complete(const JobRecord& record, const Outcome& outcome)
 }
 
 std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, Outcome outcome,
-                                                      const std::optional<VerifiedObject>& manifest_copy) {
+                                                      const BundleCopies& copies) {
   if (outcome.state == OutcomeState::kSucceeded) outcome.result_digest = compute_sha256(outcome.result);
   outcome.job_document = record.job_document;
   outcome.submitter = record.submitter;
@@ -299,12 +303,16 @@ std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, O
                      if (store_.probe_object(key)) stored = find_outcome(record, key);
                    },
                    [&] {
-                     visit_bundle_keys(
-                         outcome, [&](const std::string& name) { retain_content_object(store_, name, manifest_copy); });
+                     // The puts of the copies have just checked the store's marker.
+                     if (copies.are_stored) return put_save_marker(record, outcome);
+                     visit_bundle_keys(outcome, [&](const std::string& name) {
+                       retain_content_object(store_, name, copies.manifest);
+                     });
                    },
                    [&] { record_access(store_, record, outcome); });
   if (!stored) {
-    if (outcome.details.contains("manifest")) mark_save(record, outcome);
+    if (outcome.details.contains("manifest") && !copies.are_stored) put_save_marker(record, outcome);
+    check_bundle_copies(record, outcome);
     const Bytes bytes = encode_outcome(outcome);
     const auto put_time = std::chrono::steady_clock::now();
     bool is_saved = store_.put_unconfirmed(key, encode_object(bytes));
@@ -406,7 +414,7 @@ bool JobStore::has_tombstone(const std::string& job_id) {
   return outcome && outcome->is_tombstone;
 }
 
-std::vector<std::string> JobStore::list_jobs(size_t limit) {
+std::vector<std::string> JobStore::list_jobs(size_t limit, RecordsById* records) {
   const uint64_t earlier_search_count = search_count_;
   // ThreadSanitizer may not intercept a timed lock with the steady clock.
   const std::unique_lock lock(listing_mutex_, std::chrono::system_clock::now() + kListingWaitTimeout);
@@ -415,24 +423,76 @@ std::vector<std::string> JobStore::list_jobs(size_t limit) {
   // A search that began after this call has seen every job that was acknowledged before it.
   if (last_search_.number <= earlier_search_count || last_search_.limit < limit) {
     const uint64_t number = ++search_count_;
-    last_search_ = {.number = number,
-                    .limit = limit,
-                    .job_ids = list_latest_jobs(store_, limit, max_batch_size_,
-                                                std::bind_front(&JobStore::read_submission_time, this))};
+    std::mutex records_mutex;
+    const auto read_time = [&](const std::string& job_id) -> std::optional<int64_t> {
+      constexpr size_t kMaxRecordCount = 256;
+      const auto record = read_listed_record(job_id);
+      if (!record) return std::nullopt;
+      const std::scoped_lock records_lock(records_mutex);
+      if (records != nullptr && records->size() < kMaxRecordCount) records->emplace(job_id, record);
+      return record->submission_time_ms;
+    };
+    last_search_ = {
+        .number = number, .limit = limit, .job_ids = list_latest_jobs(store_, limit, max_batch_size_, read_time)};
   }
   const auto job_ids = last_search_.job_ids | std::views::take(limit);
   return {job_ids.begin(), job_ids.end()};
 }
 
-std::optional<int64_t> JobStore::read_submission_time(const std::string& job_id) {
+std::shared_ptr<const JobRecord> JobStore::probe_small_record(const std::string& job_id) {
   try {
-    const auto record =
-        read_unless_defective(store_, [&] { return load_record(job_id, RecordContent::kWithoutDocuments); });
-    if (record) return record->submission_time_ms;
+    const std::optional<Bytes> bytes = store_.probe_small_object(kRecordPrefix + job_id, kMaxSmallObjectSize);
+    if (bytes) return std::make_shared<JobRecord>(decode_job_record(*bytes, RecordContent::kWithoutDocuments));
   } catch (const Error& error) {
     if (error.get_kind() == ErrorKind::kUnavailable) throw;
   }
-  return std::nullopt;
+  return nullptr;
+}
+
+std::shared_ptr<const JobRecord> JobStore::read_listed_record(const std::string& job_id) {
+  try {
+    return read_unless_defective(store_, [&] {
+      auto record = probe_small_record(job_id);
+      return record ? record : load_record(job_id, RecordContent::kWithoutDocuments);
+    });
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kUnavailable) throw;
+  }
+  return nullptr;
+}
+
+std::optional<int64_t> JobStore::read_submission_time(const std::string& job_id) {
+  const auto record = read_listed_record(job_id);
+  return record ? std::optional(record->submission_time_ms) : std::nullopt;
+}
+
+std::vector<Bytes> JobStore::describe_finished_jobs(
+    std::span<const std::string> job_ids, const RecordsById& records,
+    const std::function<Bytes(const JobRecord&, const Outcome&)>& describe) {
+  std::vector<Bytes> descriptions(job_ids.size());
+  std::vector<std::string> save_keys(job_ids.size());
+  const auto describe_job = [&](size_t index) {
+    const auto entry = records.find(job_ids[index]);
+    const auto record = entry != records.end() ? entry->second : probe_small_record(job_ids[index]);
+    auto bytes = record ? store_.probe_small_object(get_outcome_key(record->id, 0), kMaxSmallObjectSize) : std::nullopt;
+    if (!bytes) return;
+    const Outcome outcome = decode_outcome(std::move(*bytes), RecordContent::kWithoutDocuments);
+    if (!is_outcome_of(outcome, *record) || outcome.is_tombstone) return;
+    if (!outcome.save_id.empty()) save_keys[index] = get_save_key(*record, outcome);
+    descriptions[index] = describe(*record, outcome);
+  };
+  try {
+    IoTaskRunner().run_parallel(job_ids.size(), describe_job);
+    if (std::ranges::all_of(descriptions, &Bytes::empty)) return descriptions;
+    store_.confirm_puts();
+    IoTaskRunner().run_parallel(job_ids.size(), [&](size_t index) {
+      if (!save_keys[index].empty() && !store_.probe_object(save_keys[index])) descriptions[index].clear();
+    });
+    return descriptions;
+  } catch (const Error& error) {
+    log_debug({}, "cannot read the listed jobs together: {}", error.what());
+    return std::vector<Bytes>(job_ids.size());
+  }
 }
 
 std::vector<std::string> JobStore::list_unfinished_jobs() {

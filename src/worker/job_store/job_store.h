@@ -4,10 +4,12 @@
 #include <atomic>
 #include <chrono>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -41,6 +43,14 @@ std::string get_pin_key_of_release_0_2_0(const JobRecord& record);
 
 // Returns the key of an empty object that release 0.5 takes for a crash record, and cannot read.
 std::string get_version_marker_key(const std::string& job_id, uint64_t record_checksum);
+
+using RecordsById = std::map<std::string, std::shared_ptr<const JobRecord>>;
+
+// What a save already knows about the retained copies of its manifest and its inventory.
+struct BundleCopies {
+  std::optional<VerifiedObject> manifest;  // As for retain_content_object.
+  bool are_stored = false;                 // try_retain_small_content has just returned true for both.
+};
 
 // The durable state of jobs: records, outcomes and one pool's index of unfinished jobs. Every answer comes from
 // the store, which may have been restored from a backup since the last call.
@@ -87,10 +97,9 @@ class JobStore {
 
   // Stores `outcome` with one put-if-absent and returns the job's durable outcome, which may be an earlier one. If
   // `outcome` names a manifest, the caller has stored that and the inventory as content objects. Throws
-  // kUnavailable if a restore has removed them since. Calls schedule_cleanup. `manifest_copy` is as for
-  // retain_content_object.
+  // kUnavailable if a restore has removed them since. Calls schedule_cleanup.
   std::shared_ptr<const Outcome> save_outcome(const JobRecord& record, Outcome outcome,
-                                              const std::optional<VerifiedObject>& manifest_copy = std::nullopt);
+                                              const BundleCopies& copies = {});
 
   // Returns the durable outcome, or null if the job has none. See Outcome::large_object.
   std::shared_ptr<const Outcome> load_outcome(const JobRecord& record);
@@ -113,7 +122,13 @@ class JobStore {
 
   // Returns the ids of the `limit` jobs of all pools with the latest submission_time_ms, the latest first. Calls run
   // one at a time.
-  std::vector<std::string> list_jobs(size_t limit);
+  // `records` receives some of their records, without documents.
+  std::vector<std::string> list_jobs(size_t limit, RecordsById* records = nullptr);
+
+  // Returns `describe` of the durable outcome of each of `job_ids`, with three requests a job and one barrier for all.
+  // An element is empty unless the job has a small record and a small first outcome, and nothing fails.
+  std::vector<Bytes> describe_finished_jobs(std::span<const std::string> job_ids, const RecordsById& records,
+                                            const std::function<Bytes(const JobRecord&, const Outcome&)>& describe);
 
   // Returns the ids of the pool's jobs that have a record and no outcome, the oldest first. Costs one listing and two
   // lookups for each entry. Omits entries whose lookups fail. Schedules the cleanup of entries whose job has an
@@ -160,6 +175,9 @@ class JobStore {
 
   // A SubmissionTimeReader.
   std::optional<int64_t> read_submission_time(const std::string& job_id);
+  // These return null if the record is absent or unreadable. The second may also do so otherwise.
+  std::shared_ptr<const JobRecord> read_listed_record(const std::string& job_id);
+  std::shared_ptr<const JobRecord> probe_small_record(const std::string& job_id);
   // Calls rebuild_index, unless a hint shows that a worker of the pool has done so recently.
   void rebuild_index_if_due();
   // Copies the entry to the job's record if that is absent. Returns false if the entry is gone.
@@ -176,7 +194,8 @@ class JobStore {
   // Returns the job's outcome, or null. Sets `key` to its key, or else to the key that the outcome must get.
   std::shared_ptr<const Outcome> find_outcome(const JobRecord& record, std::string& key);
   // Stores the marker of `outcome`. Call it after retaining the objects of the job's bundle.
-  void mark_save(const JobRecord& record, Outcome& outcome);
+  void put_save_marker(const JobRecord& record, Outcome& outcome);
+  void check_bundle_copies(const JobRecord& record, const Outcome& outcome);
   bool is_save_complete(const JobRecord& record, const Outcome& outcome);
   // Of the jobs in `batch` that have an object at their first outcome key and no save marker, returns those whose
   // object is no outcome in effect. Checks at most `limit` that earlier calls have not, the latest first.
