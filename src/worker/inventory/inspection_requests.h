@@ -53,8 +53,7 @@ struct InspectFilesRequest {
 
   nlohmann::json job;
   std::vector<std::string> uris;
-  // Empty, or the listed version of each file. The response then omits the files of which the receiver lacks that, or
-  // an optional request fails.
+  // Empty, or the listed version of each file. The response then omits the files of which the receiver lacks that.
   std::vector<std::string> versions;
   bool is_optional = false;     // The sender can inspect the files itself, so the receiver waits for nothing.
   bool stores_footers = false;  // `uris` are whole batches of a FooterRecorder.

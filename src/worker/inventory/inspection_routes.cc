@@ -39,8 +39,7 @@ InspectedFiles inspect_requested_files(const InspectFilesRequest& request, const
   for (size_t index = 0; index < request.uris.size(); ++index) {
     const std::string& uri = request.uris[index];
     const bool has_version = index < request.versions.size();
-    // The sender of an optional request needs all files, and their inspection checks the versions.
-    if (has_version && !request.is_optional && !has_listed_version(storage, uri, request.versions[index])) continue;
+    if (has_version && !has_listed_version(storage, uri, request.versions[index])) continue;
     files.push_back({.uri = uri, .version = has_version ? request.versions[index] : "", .size_bytes = UINT64_MAX});
   }
   const auto rate_share = storage.s3_client ? storage.s3_client->divide_request_rate(request.worker_count) : nullptr;
