@@ -124,6 +124,30 @@ TEST(GridChurnTest, LosesLessThanPlacementByRowsWhileMembersAreReplaced) {
   EXPECT_LT(measure_ratio(kMemberCount, 15), std::min(3.0, measure_ratio(1, 15)));
 }
 
+TEST(GridChurnTest, CountsOtherTilesWhileAReplacementLoadsTheJob) {
+  SimulationOptions options = create_options(0);
+  options.job.row_group_width = kMemberCount;
+  options.shared_setup_share = 0.1;
+  options.load_seconds = 0.8;
+  ChurningCluster cluster(options);
+  for (size_t index = 1; index < 3; ++index) {
+    cluster.replace_member(index, Loss::kKill);
+    cluster.run_until_outcome(2);
+  }
+  cluster.replace_member(3, Loss::kKill);
+  const uint64_t epoch = cluster.get_latest_plan()->get_epoch();
+  const auto has_joined = [&] {
+    const Plan& plan = *cluster.get_latest_plan();
+    return plan.get_epoch() > epoch && plan.get_content().churn().has_new_members();
+  };
+  ASSERT_TRUE(cluster.run_until(has_joined, 10));
+  cluster.run_until_outcome(0.1);
+  const size_t tile_count = cluster.finished_tiles.size();
+  cluster.run_until_outcome(0.6);
+  EXPECT_GT(cluster.finished_tiles.size(), tile_count + 5);
+  cluster.finish_pass();
+}
+
 TEST(StreamingTest, LastsOnlyWhileMembersAreLostSoonAfterTheyJoin) {
   // A member has 5 * 10^8 cells.
   for (const auto& [interval, is_streaming] : {std::pair(0.7, true), std::pair(2.5, false)}) {

@@ -19,7 +19,10 @@ StepSequencer::StepSequencer(PeerLinks& links, JobHistory& history, ActionQueue&
       history_(history),
       actions_(actions),
       context_{links, history, actions, std::move(resources)},
-      collect_statistics_(collect_statistics) {
+      collect_statistics_(collect_statistics),
+      reports_early_(links.get_plan().get_content().churn().has_departure_interval() &&
+                     links.get_decision_links().parent && links.get_decision_links().children.empty() &&
+                     history.get_step_index() == 0 && history.get_finished_tiles().empty()) {
   wire::Message message;
   message.mutable_sync()->set_decision_count(history_.get_step_index());
   for (const Slot child : links_.get_decision_links().children) {
@@ -158,10 +161,15 @@ void StepSequencer::advance_state() {
   if (state_ == State::kSynchronizing) {
     if (tree.parent && !decision_counts_.contains(*tree.parent)) return;
     const bool has_checkpoint = tree.parent || load_checkpoint();
-    if (child_reports_.size() == tree.children.size() && prepare_step() && has_checkpoint) finish_round();
+    if (child_reports_.size() == tree.children.size() && (prepare_step() || reports_early_) && has_checkpoint)
+      finish_round();
   }
   if (state_ == State::kLookingUp && lookup_->has_own_result() && child_reports_.size() == tree.children.size())
     finish_lookup_round();
+  if (state_ == State::kStarting && std::exchange(reports_early_, false) && !start_.ends_lookup() && !prepare_step()) {
+    state_ = State::kLookingUp;
+    send_report(merge_child_reports());
+  }
   if (state_ == State::kStarting && prepare_step()) begin_round();
   if (state_ != State::kRunning) return;
   merge_child_results();
@@ -302,7 +310,10 @@ void StepSequencer::finish_round() {
   const wire::TileCheckpoint checkpoint = std::exchange(checkpoint_, {});
   history_.add_results(*step_, checkpoint.finished_tiles(), checkpoint.entries());
   history_.set_root_epoch(get_token().epoch);
-  start_step({});
+  wire::Start start;
+  *start.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
+  start.set_ends_lookup(!StepLookup::is_lookup_round(step_->layout, start));  // For members that report early.
+  start_step(std::move(start));
 }
 
 void StepSequencer::send_report(wire::Report report) {

@@ -72,6 +72,9 @@ class StepSequencer {
   ActionQueue& actions_;
   EpochContext context_;
   const std::function<wire::MemberStatistics()>& collect_statistics_;
+  // This member has joined amid repeated losses, and has no results. The others need not wait while it loads the job,
+  // so it answers the synchronization and the first lookup round at once.
+  bool reports_early_;
   State state_ = State::kSynchronizing;
   std::map<Slot, uint32_t> decision_counts_;  // How many decisions each neighbor is known to hold.
   std::map<Slot, wire::Message> child_reports_;
