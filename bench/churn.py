@@ -41,6 +41,7 @@ SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP, "term": signal.SIGTER
 SIZES = {
     "small": {"rows": 1_000_000, "features": 400, "copies": 24, "threads": 1, "depth": 2},
     "local": {"rows": 12_000_000, "features": 600, "copies": 1, "threads": 2, "depth": 6},
+    "guessed": {"rows": 3_000_000, "features": 600, "copies": 17, "threads": 2, "depth": 6},
 }
 # Later reader versions refuse identical files.
 READER_VERSION_FOR_COPIES = 2
@@ -186,7 +187,8 @@ def run_job(
     """`name` is "none", or a scenario and, if that uses one, a signal."""
     scenario_name, _, signal_name = name.partition(" ")
     scenario = SCENARIOS.get(scenario_name, NO_FAULT)
-    options = ("--threads", arguments.threads, "--memory-limit", arguments.memory_limit)
+    options = ["--threads", arguments.threads, "--memory-limit", arguments.memory_limit]
+    options += ["--disk-limit", arguments.disk_limit]
     credentials_path = Path(os.environ["EXACTSPLIT_CREDENTIALS"])
     with (
         tempfile.TemporaryDirectory(dir=workload.manifest.parent) as directory,
@@ -266,6 +268,7 @@ def parse_arguments() -> argparse.Namespace:
         parser.add_argument(f"--{name}", type=int)
     parser.add_argument("--prepare", type=int, metavar="PERCENT", help="prepares first, with this many second copies")
     parser.add_argument("--memory-limit", default="1GiB")
+    parser.add_argument("--disk-limit", default="4GiB")
     parser.add_argument("--criterion", choices=CRITERIA, default="euclidean")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--max-ratio", type=float, default=5, help="abandons a run 10 s after this ratio")

@@ -121,8 +121,26 @@ Cold tasks then cost all members the same, so they are stolen freely. It ends th
 which also deferred the joins, and with 15 a member is lost before it has loaded its share. No constant predicts that time, so streaming also begins after
 four epochs in a row without a finished tile, or half as many as there are members. On S3 it omits the loader, and still keeps the blocks.
 
-**What remains at 15 replacements.** An epoch lasts 155 ms. All members wait 25 ms until the new one has loaded the job, and lose their running tasks. The new one needs
-100 ms more for its orders and sort plans. A waiting worker could do both beforehand. The pool has 7 members, since an epoch for a join alone would cost what it gains.
+In an epoch of 155 ms, all members also waited 25 ms until the new one had loaded the job. From the second loss on, a new member without results **reports early**:
+it answers the synchronization and the first lookup round at once, unless it is the root or a parent.
+
+Ratios to the job without faults, on 8 reserved CPUs of a loaded machine, with equal digests. Every run is listed. The time without faults varied from 4.6 to 7.1 s, and the
+rate of the losses follows it, so the last column is partly luck.
+
+| Input, and replacements in a pass | Before | Streaming | With early reports |
+|---|---|---|---|
+| 6M x 600 in files, 5 | 3.05, and 1.48 against 7.3 s | 1.82 | 1.41, 1.33 |
+| 15 | A timeout at 5 | 4.70, 6.90, a timeout at 2.3 | 2.85, 2.56 |
+| 3M x 600 in MinIO, 5 | 2.41 | Not measured | |
+| 15 | Unfinished after about 4 | 3.91 | |
+| 72M x 60 in files, 5 and 15 | Not measured | Both timed out at 4.6 | |
+
+**What remains.**
+
+- A job with few features is placed by rows, and has few tiles: 16 in the last row's first level. Each needs the newest member's rows, and takes about as long as an epoch at 15 replacements, so that level did not end.
+  With 5 the job had reached its last step. Keeping each member's own partial sums across epochs would remove that limit.
+- A new member needs 100 ms for its orders and sort plans, and all lose their running tasks. The pool has 7 members, since an epoch for a join alone would cost what it gains.
+- On S3 every level rebuilds the lost blocks from the server, which takes far longer than counting them.
 
 ## The lookup round in the simulator
 

@@ -78,6 +78,7 @@ so later plans make it the holder, and the slow machine has fewer groups in ever
 | A plan undoes moves that build more blocks and leave the last holder as late | The next search would have returned some groups to the slow member, for no gain |
 
 In the simulator, 21 members took 61.9 s. With one whose tasks take four times as long, they took 244.7 s without stealing, and 66.8 s with it.
+Four real workers on a loaded machine, one of which ran 30% of the time, prepared 3M x 600 in 13.4 s before and 10.4 s after, in one run each. The next search took 5.2 and 7.1 s, at full speed.
 
 ## What failed, or was not built
 

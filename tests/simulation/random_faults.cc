@@ -88,7 +88,7 @@ SimulationOptions create_random_options(uint64_t seed) {
   return options;
 }
 
-bool run_with_random_faults(SimulationOptions options, bool loses_plans) {
+bool run_with_random_faults(const SimulationOptions& options, bool loses_plans) {
   SimulatedCluster cluster(options);
   const auto machine_count = static_cast<double>(options.machine_count);
   const auto draw_probability = [&cluster](double limit) {
