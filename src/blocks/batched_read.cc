@@ -22,7 +22,7 @@ class AioContext {
   ~AioContext() { destroy_context(); }
 
   // Leaves any number of `reads` incomplete.
-  void try_reads(int descriptor, std::span<FileRead> reads) {
+  void try_reads(std::span<FileRead> reads) {
     if (context_ == 0) return;
     std::array<iocb, kMaxBatchedReadCount> requests{};
     std::array<iocb*, kMaxBatchedReadCount> pointers{};
@@ -30,7 +30,7 @@ class AioContext {
       iocb& request = requests.at(index);
       request.aio_data = index;
       request.aio_lio_opcode = IOCB_CMD_PREAD;
-      request.aio_fildes = descriptor;
+      request.aio_fildes = reads[index].descriptor;
       request.aio_buf = reinterpret_cast<uintptr_t>(reads[index].output.data());
       request.aio_nbytes = reads[index].output.size();
       request.aio_offset = static_cast<int64_t>(reads[index].offset);
@@ -59,14 +59,15 @@ class AioContext {
 
 }  // namespace
 
-void read_file_ranges(int descriptor, std::span<FileRead> reads) {
+void read_file_ranges(std::span<FileRead> reads) {
   if (reads.size() > 1) {
     thread_local AioContext context;
-    context.try_reads(descriptor, reads);
+    context.try_reads(reads);
   }
   for (FileRead& read : reads) {
     if (read.is_complete) continue;
-    const ssize_t size = ::pread(descriptor, read.output.data(), read.output.size(), static_cast<off_t>(read.offset));
+    const ssize_t size =
+        ::pread(read.descriptor, read.output.data(), read.output.size(), static_cast<off_t>(read.offset));
     read.is_complete = std::cmp_equal(size, read.output.size());
   }
 }

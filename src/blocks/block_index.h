@@ -1,6 +1,9 @@
 #pragma once
 
 #include <bitset>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_node_map.hpp>
 #include <cstdint>
 #include <deque>
 #include <filesystem>
@@ -59,8 +62,8 @@ class SurplusBlocks {
 struct BlockUsage {
   // A preparation may evict unused segments of its own stripes, such as those with earlier edges.
   bool is_preparation = false;
-  std::unordered_set<uint64_t> stripes;
-  std::unordered_set<SegmentPointer> segments;
+  boost::unordered_flat_set<uint64_t> stripes;
+  boost::unordered_flat_set<SegmentPointer> segments;
   SurplusBlocks surplus;
   std::optional<uint64_t> full_generation;  // When the job last found nothing to evict.
 };
@@ -120,12 +123,12 @@ class BlockIndex {
   [[nodiscard]] std::vector<InputSummary> list_inputs() const;
 
  private:
-  using Stripe = std::unordered_map<uint64_t, BlockLocation>;  // By column.
+  using Stripe = boost::unordered_node_map<uint64_t, BlockLocation>;  // By column.
 
   [[nodiscard]] bool is_evictable(const Segment& segment, const BlockUsage* requester) const;
   void resize_segment(Segment& segment, uint64_t size_bytes);
 
-  std::unordered_map<uint64_t, Stripe> stripes_;
+  boost::unordered_flat_map<uint64_t, Stripe> stripes_;
   std::unordered_set<SegmentPointer> segments_;
   std::unordered_map<uint64_t, uint64_t> input_bytes_;  // By the label's id.
   std::unordered_set<const BlockUsage*> running_jobs_;

@@ -19,18 +19,19 @@ constexpr uint64_t kBatchWindowDivisor = 8;
 
 }  // namespace
 
-// Reads of one segment, which one thread performs.
+// Reads that one thread performs together.
 struct BlockReader::ReadBatch {
-  ReadBatch(SegmentPointer file, IoMode io_mode) : segment(std::move(file)), mode(io_mode) {}
+  explicit ReadBatch(IoMode io_mode) : mode(io_mode) {}
 
-  Result add_read(const TableEntry& entry, JobCache& cache) {
-    std::byte* const data = contents.emplace_back(cache.allocate_buffer(entry.size)).data();
-    reads.push_back({entry.offset, {data, pad_block_size(entry.size)}});
+  Result add_read(const BlockLocation& location, JobCache& cache) {
+    std::byte* const data = contents.emplace_back(cache.allocate_buffer(location.entry.size)).data();
+    paths.push_back(&segments.emplace_back(location.segment)->path);
+    reads.push_back({.offset = location.entry.offset, .output = {data, pad_block_size(location.entry.size)}});
     return promises.emplace_back().get_future();
   }
 
   void run_reads() {
-    read_stored_blocks(segment->path, reads, mode);
+    read_stored_blocks(paths, reads, mode);
     // The first read's task wakes up last, so that it finds the others complete.
     for (size_t index = reads.size(); index-- > 0;) {
       Buffer content = std::move(contents[index]);
@@ -39,8 +40,9 @@ struct BlockReader::ReadBatch {
     }
   }
 
-  SegmentPointer segment;
   IoMode mode;
+  std::vector<SegmentPointer> segments;  // They own the paths.
+  std::vector<const std::filesystem::path*> paths;
   std::vector<FileRead> reads;
   std::vector<Buffer> contents;
   std::vector<std::promise<SharedBuffer>> promises;
@@ -65,8 +67,8 @@ SharedBuffer BlockReader::read_block(const BlockLocation& location, IoMode mode,
     advice_count_ = kAdviceCountPerMiss;
   }
   if (!result.valid()) {
-    const auto batch = std::make_shared<ReadBatch>(location.segment, mode);
-    result = batch->add_read(location.entry, cache);
+    const auto batch = std::make_shared<ReadBatch>(mode);
+    result = batch->add_read(location, cache);
     start_batch(batch);
   }
   start_prefetches(cache);
@@ -110,12 +112,9 @@ void BlockReader::start_prefetches(JobCache& cache) {
   if (waiting_prefetches_.empty() || !try_make_room(max_prefetch_bytes_ / kBatchWindowDivisor)) return;
   while (!waiting_prefetches_.empty() && try_make_room(waiting_prefetches_.front().location.entry.size)) {
     Prefetch& next = waiting_prefetches_.front();
-    auto batch = std::ranges::find_if(batches, [&](const auto& other) {
-      return other->segment == next.location.segment && other->reads.size() < kMaxBatchedReadCount;
-    });
-    if (batch == batches.end())
-      batch = batches.insert(batch, std::make_shared<ReadBatch>(next.location.segment, IoMode::kDirect));
-    next.result = (*batch)->add_read(next.location.entry, cache);
+    if (batches.empty() || batches.back()->reads.size() == kMaxBatchedReadCount)
+      batches.push_back(std::make_shared<ReadBatch>(IoMode::kDirect));
+    next.result = batches.back()->add_read(next.location, cache);
     next.start_time = Clock::now();
     started_bytes_ += next.location.entry.size;
     started_prefetches_.splice(started_prefetches_.end(), waiting_prefetches_, waiting_prefetches_.begin());

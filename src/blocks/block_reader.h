@@ -1,13 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <chrono>
 #include <cstdint>
 #include <future>
 #include <list>
 #include <memory>
 #include <mutex>
-#include <unordered_map>
 
 #include "blocks/block_index.h"
 #include "blocks/segment_file.h"
@@ -57,7 +57,7 @@ class BlockReader {
   std::mutex mutex_;
   PrefetchList waiting_prefetches_;  // Both lists have the oldest first.
   PrefetchList started_prefetches_;
-  std::unordered_map<uint64_t, PrefetchList::iterator> prefetches_by_checksum_;
+  boost::unordered_flat_map<uint64_t, PrefetchList::iterator> prefetches_by_checksum_;
   uint64_t started_bytes_ = 0;
   std::atomic<int64_t> advice_count_ = 0;  // Further buffered prefetches that start a read. Renewed by each miss.
   Result stalled_read_;

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -94,8 +95,13 @@ void erase_stored_block(const fs::path& path, const TableEntry& entry) {
               static_cast<off_t>(pad_block_size(entry.size)));
 }
 
-void read_stored_blocks(const fs::path& path, std::span<FileRead> reads, IoMode mode) {
-  read_file_ranges(OpenFile(path, O_RDONLY, mode).get_descriptor(), reads);
+void read_stored_blocks(std::span<const fs::path* const> paths, std::span<FileRead> reads, IoMode mode) {
+  std::map<const fs::path*, OpenFile> files;
+  for (size_t index = 0; index < reads.size(); ++index) {
+    const OpenFile& file = files.try_emplace(paths[index], *paths[index], O_RDONLY, mode).first->second;
+    reads[index].descriptor = file.get_descriptor();
+  }
+  read_file_ranges(reads);
 }
 
 bool read_cached_block(const fs::path& path, const TableEntry& entry, Buffer& content) {

@@ -37,8 +37,8 @@ std::error_code append_blocks(const std::filesystem::path& path, std::span<const
 // Invalidates the entry, and returns the block's space to the file system.
 void erase_stored_block(const std::filesystem::path& path, const TableEntry& entry);
 
-// As read_file_ranges. Direct reads must have whole pages.
-void read_stored_blocks(const std::filesystem::path& path, std::span<FileRead> reads, IoMode mode);
+// As read_file_ranges, where reads[i] is from the file paths[i]. Direct reads must have whole pages.
+void read_stored_blocks(std::span<const std::filesystem::path* const> paths, std::span<FileRead> reads, IoMode mode);
 // Returns whether the page cache has filled `content`, which has entry.size bytes.
 bool read_cached_block(const std::filesystem::path& path, const TableEntry& entry, Buffer& content);
 

@@ -382,11 +382,15 @@ ColumnReads BinSource::list_reads(RowRange shard, ColumnSpan columns) const {
   return reads;
 }
 
-void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) const {
-  const BlockColumn& stored = describe_column(column);
-  const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
-  if (start_disk_access(*pieces, stored).is_bypassed()) return;
-  for (const Piece& piece : pieces->pieces) blocks_.prefetch_block(piece, stored);
+void BinSource::prefetch_columns(std::span<const RowRange> shards, ColumnSpan columns) const {
+  for (const RowRange shard : shards) {
+    const std::shared_ptr<const ShardPieces> pieces = get_pieces(shard);
+    for (const ManifestColumn* column : columns) {
+      const BlockColumn& stored = describe_column(*column);
+      if (start_disk_access(*pieces, stored).is_bypassed()) continue;
+      for (const Piece& piece : pieces->pieces) blocks_.prefetch_block(piece, stored);
+    }
+  }
   context_.blocks->start_prefetches();
 }
 

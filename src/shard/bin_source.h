@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -108,8 +109,11 @@ class BinSource {
   // Returns the reads of the input that `columns` need, unless their bins are cached.
   [[nodiscard]] ColumnReads list_reads(RowRange shard, ColumnSpan columns) const;
 
-  // Starts to read the column's blocks that are on disk.
-  void prefetch_column(RowRange shard, const ManifestColumn& column) const;
+  // Start to read the columns' blocks that are on disk. Those of one call are read together.
+  void prefetch_columns(std::span<const RowRange> shards, ColumnSpan columns) const;
+  void prefetch_column(RowRange shard, const ManifestColumn& column) const {
+    prefetch_columns({&shard, 1}, std::array{&column});
+  }
 
   // Bins and caches a column whose `values`, one for each row of `shard`, are already in memory.
   void insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const;

@@ -122,7 +122,7 @@ void BlockFetcher::receive_blocks() {
   receive_replies(std::exchange(requests_, {}));
   if (origin_ == BlockOrigin::kOtherHolder) return;
   // A block that fails its checksum is erased.
-  for (const ManifestColumn* column : columns_) transfer_.source_.prefetch_column(shard_, *column);
+  transfer_.source_.prefetch_columns({&shard_, 1}, columns_);
   for (const ManifestColumn* column : columns_) pins_.push_back(pin_blocks(transfer_.source_, shard_, *column));
   receive_replies(send_requests(shard_));
 }

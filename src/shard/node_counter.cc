@@ -24,8 +24,10 @@ constexpr uint32_t kMaxNarrowPlaneCount = 8;
 // A builder's requests for its next shards may have replies of up to this share of the cache.
 constexpr uint64_t kPrefetchCacheDivisor = 32;
 constexpr uint64_t kAnchorBitCount = 16;
-// Of whole shards, for each thread. Eight halve a level's wait for the disk (journal/prepared-pass.md).
-constexpr uint64_t kMaxReadAheadColumnCount = 8;
+// Of whole shards, for each thread. At least eight halve a level's wait for the disk. They are renewed a third at a
+// time, because each batch of reads wakes a thread and the disk (journal/prepared-pass.md).
+constexpr uint64_t kMaxReadAheadColumnCount = 12;
+constexpr size_t kReadAheadBatchCount = 3;
 
 // The class and the node of each row of a shard, from which segments are built.
 class RowKeys {
@@ -216,18 +218,19 @@ class NodeCounter::Builder final : public PartialBuilder {
 
   // Other threads may take some of the announced shards.
   void prefetch_blocks(RowRange shard, RowRange next_shard) {
-    const auto prefetch_columns = [&](RowRange rows, ColumnSpan columns) {
-      for (const ManifestColumn* column : columns) owner_.source_.prefetch_column(rows, *column);
-    };
+    const BinSource& source = owner_.source_;
     const size_t index = std::ranges::find(later_shards_, shard) - later_shards_.begin();
-    if (index >= prefetched_count_) prefetch_columns(shard, columns_);
+    if (index >= prefetched_count_) source.prefetch_columns({&shard, 1}, columns_);
     if (first_shard_.empty()) first_shard_ = shard;
-    if (next_shard.empty()) return prefetch_columns(first_shard_, next_columns_);
+    if (next_shard.empty()) return source.prefetch_columns({&first_shard_, 1}, next_columns_);
     const size_t next_index = std::ranges::find(later_shards_, next_shard) - later_shards_.begin();
     later_shards_ = later_shards_.subspan(next_index);
     prefetched_count_ -= std::min(prefetched_count_, next_index);
-    for (; prefetched_count_ < std::min(later_shards_.size(), choose_read_ahead_count()); ++prefetched_count_)
-      prefetch_columns(later_shards_[prefetched_count_], columns_);
+    const size_t max_count = choose_read_ahead_count();
+    const size_t end_index = std::min(later_shards_.size(), max_count);
+    if (prefetched_count_ >= end_index || prefetched_count_ + max_count / kReadAheadBatchCount > max_count) return;
+    source.prefetch_columns(later_shards_.first(end_index).subspan(prefetched_count_), columns_);
+    prefetched_count_ = end_index;
   }
 
   // The shards' members then work at the same time, and while this thread counts.

@@ -37,9 +37,9 @@ TEST(BatchedReadTest, CompletesExactlyTheReadsWithinTheFile) {
       std::vector<Page> pages(read_count);
       std::vector<FileRead> reads(read_count);
       for (size_t index = 0; index < read_count; ++index)
-        reads[index] = {index * 5 % kMaxBatchedReadCount * kPageBytes, pages[index].bytes};
-      read_file_ranges(descriptor, reads);
-      for (const auto& [offset, output, is_complete] : reads) {
+        reads[index] = {descriptor, index * 5 % kMaxBatchedReadCount * kPageBytes, pages[index].bytes};
+      read_file_ranges(reads);
+      for (const auto& [read_descriptor, offset, output, is_complete] : reads) {
         ASSERT_EQ(is_complete, offset < kFilePageCount * kPageBytes) << "offset=" << offset << " flags=" << flags;
         if (!is_complete) continue;
         EXPECT_TRUE(std::ranges::equal(output, std::as_bytes(std::span(content)).subspan(offset, kPageBytes)));
@@ -51,8 +51,8 @@ TEST(BatchedReadTest, CompletesExactlyTheReadsWithinTheFile) {
 
 TEST(BatchedReadTest, CompletesNoReadOfInvalidDescriptor) {
   std::vector<Page> pages(2);
-  std::vector<FileRead> reads = {{0, pages[0].bytes}, {0, pages[1].bytes}};
-  read_file_ranges(-1, reads);
+  std::vector<FileRead> reads = {{-1, 0, pages[0].bytes}, {-1, 0, pages[1].bytes}};
+  read_file_ranges(reads);
   EXPECT_TRUE(std::ranges::none_of(reads, &FileRead::is_complete));
 }
 
