@@ -46,9 +46,61 @@ Runs of table indices now end exactly where the treatment changes, because a run
 
 A bin is now skipped from a fifth of the rows, not an eighth, because the interleaved loop cannot skip. That was not timed by itself.
 
-## What remains
+## A holder of a row group
 
-One profile each on a machine, in core-ns a cell.
+**Question.** What does a holder spend that a single worker does not? 22 Zen 5 machines with two threads each held 170M x 2,000 prepared cells, with
+[scaled effects](short-steps.md), so that the guess had 32 leaves. Their pass took 1.48 core-ns a cell.
+
+**Answer.** No single cost. Shares of one machine's time in the middle of the pass, from different clusters:
+
+| | Before | After |
+|---|---|---|
+| Indices and increments, which now include unpacking | 46% | 57% |
+| Unpacking, and calls for each chunk | 9% | 1% |
+| Loading the tables, and now verifying them | 3% | 2% |
+| Checksum | 4% | 5% |
+| Lookups and allocation | about 7% | about 3% |
+
+The kernel took 21% before, of which 3.4 points were the machine's memory monitor and 2.3 page faults of read buffers. Encoding, merging and scoring took about 5%.
+No rows are selected unless the job has a filter. Outside that window, stolen tasks and waiting for peers take 15% of the pass, because a thief generates its rows.
+
+| Change | Its own gain |
+|---|---|
+| The inner loop unpacks the bins, and takes whole runs | Local ns a cell, AVX-512: 0.79 to 0.72. AVX2: 0.76 to 0.74. None before I removed its spills and a multiplication for each group |
+| Sampled overflow checks | 0.72 to 0.69, and 0.74 to 0.69 |
+| A large task lists no segment | Five listed segments of 500 rows sent many runs of 85M rows through the loop that skips rows. Not timed by itself |
+| Reads of four shards at once, across files, and flat hash tables | See below |
+
+Local figures are from eight copies at once on a loaded Zen 5, with uneven leaves and variants that alternate within a process. Seconds on the machines, in alternating runs with one digest:
+
+| Build | Pass | A thread's counting and wait for input | Pass just after a restart |
+|---|---|---|---|
+| Before | 11.2, 10.6, 11.3, 10.6 | 9.0, 8.4, 8.9, 8.7 | 14.3, 15.5 |
+| The first three changes | 10.8 | 8.2 | 13.1 |
+| **All four** | 9.5, 9.8, 9.9 | 7.7, 7.9, 7.9 | 13.3, 13.0 |
+| Also reading four shards of the next tile early. Not kept | 10.5, 10.0, 10.3, 10.6, 10.0 | 8.0, 7.9, 8.0, 8.1, 8.0 | 14.7, 13.8 |
+
+So the pass takes 1.26 core-ns a cell instead of 1.41, and the budget is still missed. The last row ran later, when the guess was slower too. The wait for input rose from 0.4 to 0.9 s, and
+the disks are now 60% busy, so they would limit a pass at about 0.8 ns. Neither Zen 3 nor Zen 4 was timed.
+
+**Sampled checks.** In a stand-alone loop on busy cores, an increment with a branch on its flags takes 0.68 ns, and one without 0.53. With a check of every eighth it takes 0.54.
+That check moves 128 rows to the overflow log if the counter's sign bit is set. A counter wraps if 128 increments in a row miss it, which has a probability of 4e-8 for random rows, and
+is certain for some periodic ones. So the tables of a treatment are summed before and after each shard. If rows are missing, the shard's increments of that treatment are undone, and the column continues with all checks.
+
+These failed in the same loop or in the microbenchmark:
+
+| Attempt | Result |
+|---|---|
+| Collecting the carries with `adc`, and one branch for 32 increments | 0.66 to 0.68. The cost is the dependence on a cache miss, not the branch |
+| A sampled check without a branch | 0.59 |
+| Prefetching each counter | 0.66 to 0.68 |
+| Tables of four leaves, which fit in the L1 cache | 0.47 with all checks and 0.36 with none, before the cost of partitioning. I estimated that at 0.13 with AVX-512, and did not build it |
+| Skipping a bin only from 55% of the rows if there are many leaves | 2% less with AVX2 and 32 leaves, and 4 to 6% more with 4 nodes |
+| Unpacking in the inner loop for small tables too | At most 2% |
+
+## What remains on a single worker
+
+One profile each on a machine, before the changes for a holder, in core-ns a cell.
 
 | | 32 leaves | Level 2 |
 |---|---|---|
