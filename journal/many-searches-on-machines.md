@@ -78,5 +78,6 @@ The seven took 60 s for their first pass, or 8.6 s each, against 9.1 s alone. Th
 But a job's own tasks took 6 s, against 5.4 s alone, so sharing the reads saved no CPU time. The machines were 21% idle, and 26% went to the network and the host.
 Later passes were slower: 119 and 126 s for two jobs, of which one spent 70 s in `credit_wait` and 40 s in `thread_wait`.
 
-Afterwards, `confounding` took 5 to 6 s instead of under 0.3 s in both searches with fixed splits that ran alone, and 9 s in the one behind the backlog. I did not find the cause.
+Afterwards, `confounding` took 5 to 6 s instead of under 0.3 s in both searches with fixed splits that ran alone, and 9 s in the one behind the backlog.
+The cause, from the source: below fixed splits no pass counts the root, so that step counts it for all features, unless their histograms are kept.
 Both times of the high-priority search include it, and both are without reuse. The backlog was cancelled after that search.

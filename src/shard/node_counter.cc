@@ -4,6 +4,7 @@
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "encoding/histogram_view.h"
@@ -236,10 +237,7 @@ class NodeCounter::Builder final : public PartialBuilder {
   // The shards' members then work at the same time, and while this thread counts.
   void prefetch_row_state(RowRange shard) {
     const JobContext& context = owner_.source_.get_context();
-    const uint64_t bits_per_row =
-        2 + owner_.router_.get_tree_paths().get_plane_count() + (column_sums_ != nullptr ? kAnchorBitCount : 0);
-    const size_t window_size = std::max<uint64_t>(
-        2, context.cluster.cache_bytes / kPrefetchCacheDivisor * 8 / (bits_per_row * context.cluster.shard_rows));
+    const size_t window_size = owner_.get_request_window_size(/*needs_anchors=*/column_sums_ != nullptr);
     if (const auto position = std::ranges::find(requested_shards_, shard); position != requested_shards_.end())
       requested_shards_.erase(requested_shards_.begin(), position);
     for (; requested_shards_.size() < window_size && !unrequested_shards_.empty();
@@ -282,6 +280,17 @@ NodeCounter::NodeCounter(const BinSource& source, const Statistic& statistic, co
 NodeCounter::~NodeCounter() {
   source_.get_context().cache->erase_entries_with_prefix(source_.get_state_prefix(kSegmentsType));
   source_.get_orders().erase_sort_plans();
+}
+
+size_t NodeCounter::get_request_window_size(bool needs_anchors) const {
+  const ClusterShape& cluster = source_.get_context().cluster;
+  const uint64_t bits_per_row = 2 + router_.get_tree_paths().get_plane_count() + (needs_anchors ? kAnchorBitCount : 0);
+  return std::max<uint64_t>(2, cluster.cache_bytes / kPrefetchCacheDivisor * 8 / (bits_per_row * cluster.shard_rows));
+}
+
+void NodeCounter::prefetch_row_state(std::span<const RowRange> shards, const NodeBatch& nodes) const {
+  for (const RowRange shard : shards | std::views::take(get_request_window_size(/*needs_anchors=*/false)))
+    router_.prefetch_rows(shard, needs_leaves(nodes));
 }
 
 CacheKey NodeCounter::get_segments_key(RowRange shard, const NodeBatch& nodes) const {

@@ -40,6 +40,9 @@ class NodeCounter {
   [[nodiscard]] std::unique_ptr<PartialBuilder> create_builder(ColumnSpan columns, ColumnSpan next_columns,
                                                                NodeBatch nodes, const ColumnSums* column_sums) const;
 
+  // Requests the classes and the leaves of the first `shards`, as a builder of `nodes` would.
+  void prefetch_row_state(std::span<const RowRange> shards, const NodeBatch& nodes) const;
+
   // Returns the reads of the input that a builder of `columns` makes for `shard`.
   [[nodiscard]] ColumnReads list_reads(RowRange shard, ColumnSpan columns) const {
     return block_transfer_.list_reads(shard, columns);
@@ -48,6 +51,8 @@ class NodeCounter {
  private:
   class Builder;
 
+  // Returns the number of shards whose state may be requested ahead.
+  [[nodiscard]] size_t get_request_window_size(bool needs_anchors) const;
   [[nodiscard]] CacheKey get_segments_key(RowRange shard, const NodeBatch& nodes) const;
   [[nodiscard]] std::shared_ptr<const RowSegments> get_segments(RowRange shard, const NodeBatch& nodes) const;
 

@@ -1,6 +1,7 @@
 #include "shard/shard_router.h"
 
 #include <algorithm>
+#include <chrono>
 #include <ranges>
 #include <shared_mutex>
 #include <utility>
@@ -14,6 +15,10 @@ namespace exactsplit {
 namespace {
 
 constexpr std::string_view kReplyType = "paths_reply";
+// A whole row group waits for the holder of a split's column. After this time, a member with many rows reads the
+// column from the input instead (journal/short-steps.md).
+constexpr std::chrono::milliseconds kSplitReplyTimeout{300};
+constexpr uint64_t kMinRowsForSplitTimeout = uint64_t{1} << 21;  // Of a member.
 
 using NodesByDepth = std::map<uint32_t, std::vector<uint32_t>>;
 
@@ -113,6 +118,7 @@ struct ShardRouter::LevelUpdate {
   uint32_t depth = 0;
   std::vector<uint32_t> node_indices;
   std::vector<ColumnUpdate> columns;
+  std::chrono::steady_clock::time_point reply_deadline = std::chrono::steady_clock::time_point::max();
   std::optional<LevelSplitter> splitter;  // While the column tasks run.
   SharedTasks request_task;
   SharedTasks setup_task;
@@ -203,6 +209,9 @@ void ShardRouter::request_splits(RowRange shard, LevelUpdate& level) const {
       auto reply = asks_holder ? exchange_.send_request(split_method_, holder, encode_nodes(node_indices)) : nullptr;
       level.columns.push_back({std::move(node_indices), std::move(reply)});
     }
+    const JobContext& context = source_.get_context();
+    if (context.dataset->get_row_count() / context.cluster.worker_count >= kMinRowsForSplitTimeout)
+      level.reply_deadline = std::chrono::steady_clock::now() + kSplitReplyTimeout;
     // The holders work meanwhile.
     std::ranges::partition(level.columns, [](const ColumnUpdate& column) { return !column.holder_reply; });
   });
@@ -214,7 +223,8 @@ void ShardRouter::apply_level(RowRange shard, const RowPaths& paths, LevelUpdate
       1, [&](size_t /*index*/) { level.splitter.emplace(source_, shard, tree_, paths, level.depth); });
   level.column_tasks.run_tasks(level.columns.size(), [&](size_t index) {
     ColumnUpdate& column = level.columns[index];
-    const std::optional<Bytes> bits = column.holder_reply ? column.holder_reply->wait_for_reply() : std::nullopt;
+    const bool has_reply = column.holder_reply && column.holder_reply->wait_until_finished(level.reply_deadline);
+    const std::optional<Bytes> bits = has_reply ? column.holder_reply->wait_for_reply() : std::nullopt;
     column.holder_reply.reset();
     if (bits) return target.write_bits(level.depth, level.splitter->find_rows(column.node_indices), *bits);
     target.write_bits(level.depth, level.splitter->split_rows(column.node_indices));

@@ -34,6 +34,8 @@ class ExtendedStep final : public Step, public BlockLoading {
         {tasks.begin(), std::ranges::lower_bound(tasks, first_extension_index_, {}, &TileTask::tile_index)});
   }
 
+  void prefetch_row_state(std::span<const RowRange> shards) override { step_->prefetch_row_state(shards); }
+
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
     return select_step(task).compute_partial(convert_task(task), shard);
   }

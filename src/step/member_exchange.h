@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -50,6 +51,10 @@ class PendingReply {
   // Blocks until the reply arrives. Returns nothing if the member declines, fails or misses its deadline. Throws
   // StepCancelledError. Call it until it has returned once.
   virtual std::optional<Bytes> wait_for_reply() = 0;
+
+  // Blocks until wait_for_reply would return at once, and returns true, or else returns false at `time`. Throws
+  // StepCancelledError.
+  virtual bool wait_until_finished(std::chrono::steady_clock::time_point /*time*/) { return true; }
 };
 
 // This base class is the exchange of a job with one member. Thread-safe.

@@ -50,6 +50,10 @@ class Step {
   // returns true, so that must end.
   virtual bool awaits_other_job(std::span<const TileTask> /*tasks*/) { return false; }
 
+  // Requests what tasks will need from other members, while the lookup is in progress. `shards` are those of the row
+  // group, beginning with this member's. Returns at once.
+  virtual void prefetch_row_state(std::span<const RowRange> /*shards*/) {}
+
   // Returns the encoded partial sum of the tile over the rows of `shard`.
   virtual Bytes compute_partial(const TileTask& task, RowRange shard) = 0;
 

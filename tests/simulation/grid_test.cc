@@ -272,6 +272,42 @@ TEST(GridTest, GainsFromThievesThatBuildBlocksAtTenTimesTheCost) {
   EXPECT_LT(measure_slowdown(cluster), 1.12);
 }
 
+// Five steps of 1.3 s, as in a guess at full size under a filter: a holder's first task takes five times as long as its
+// other twelve, and ordering the row group's rows would take a thief 4 s.
+SimulationOptions create_short_step_options(uint64_t seed) {
+  SimulationOptions options = create_options(44, /*has_second_copies=*/false, /*tile_count=*/kColumnGroupCount);
+  options.seed = seed;
+  options.job.step_count = 5;
+  options.job.row_group_width = 22;
+  options.job.shard_setup_cost = 0.85;
+  options.window_tile_count = 200;
+  options.tile_seconds = 0.032;
+  options.table_seconds = 0.002;
+  options.merge_seconds = 0.0007;
+  options.stored_block_cost = 0.1;
+  options.ordering_cost = 6;
+  options.tick_seconds = 0.05;
+  options.thread_count = 2;
+  return prepare_blocks(options);
+}
+
+using ShortStepTest = testing::TestWithParam<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(Seeds, ShortStepTest, testing::Range<uint64_t>(0, 3));
+
+TEST_P(ShortStepTest, LosesLittleToAHolderOfAThirdOfTheSpeed) {
+  SimulatedCluster cluster(create_short_step_options(GetParam()));
+  cluster.workers[5]->host_slowdown = 3;
+  EXPECT_LT(measure_slowdown(cluster), 1.7);
+}
+
+TEST_P(ShortStepTest, LosesLittleToAHolderThatLacksTheBlocksOfOneTile) {
+  SimulationOptions options = create_short_step_options(GetParam());
+  SimulatedCluster healthy_cluster(options);
+  options.disks[5].erase(options.disks[5].begin());
+  SimulatedCluster cluster(options);
+  EXPECT_LT(measure_job(cluster), measure_job(healthy_cluster) + 2);
+}
+
 using ThousandWorkerTestOfGrid = testing::TestWithParam<size_t>;
 INSTANTIATE_TEST_SUITE_P(Clusters, ThousandWorkerTestOfGrid, testing::Values(600, 1000));
 

@@ -37,6 +37,22 @@ TEST_P(CachedPartsTest, FinishesExactlyUnderRandomFaults) {
 
 INSTANTIATE_TEST_SUITE_P(SeedBatches, CachedPartsTest, testing::Range<uint64_t>(0, 4));
 
+// The window has room for tasks in parts, and often for deferring those whose blocks a holder lacks.
+using SplitTaskTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(SplitTaskTest, FinishesExactlyUnderRandomFaults) {
+  for (uint64_t index = 0; index < kSeedsPerBatch; ++index) {
+    SimulationOptions options = create_random_options(GetParam() * kSeedsPerBatch + index);
+    options.job.row_group_width = 2 + index % 7;
+    options.window_tile_count = options.job.row_group_width * (2 + index % 11);
+    options.stored_block_cost = 0.25;
+    options.ordering_cost = static_cast<double>(index % 5);
+    expect_exact_completion(options);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(SeedBatches, SplitTaskTest, testing::Range<uint64_t>(0, 2));
+
 TEST(LostPlanTest, FinishesExactlyUnderRandomFaults) {
   for (uint64_t seed = 0; seed < kSeedsPerBatch; ++seed) {
     expect_exact_completion(create_random_options(seed), /*loses_plans=*/true);

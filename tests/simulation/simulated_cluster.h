@@ -43,6 +43,7 @@ struct SimulationOptions {
   uint64_t block_capacity_bytes = 0;  // That workers report.
   bool moves_blocks = false;
   double shared_setup_share = 1;        // Of shard_setup_cost, for a shard whose state comes from another member.
+  double ordering_cost = 0;             // In tiles, before a worker builds its first block of another member's shard.
   uint32_t thread_count = 1;            // That the protocol assumes. Tasks run one after the other.
   std::vector<SimulatedDisk> disks;     // By machine, from an earlier job. May be shorter than machine_count.
   std::vector<RangeSet> readable_rows;  // By machine. Unless it is empty, it replaces replica_count.

@@ -207,6 +207,8 @@ void SimulatedWorker::perform_action(const PrepareStep& action) {
                              ? 1
                              : std::max(1U, cluster_.options.job.row_group_width);
   step.layout.holder_setup_seconds = (width - 1) * step.layout.shard_setup_cost * cluster_.options.tile_seconds;
+  step.layout.ordering_seconds_per_row =
+      cluster_.options.ordering_cost * cluster_.options.tile_seconds * compute_share({0, 1});
   step.stored_groups = find_stored_groups();
   layouts_[action.token.step_index] = step.layout;
   schedule_reply(
@@ -246,6 +248,11 @@ ColumnGroupSet SimulatedWorker::find_stored_groups() const {
   return find_common_groups(list_stored_stripes(state.plan->list_row_group_rows(*state.find_own_slot())));
 }
 
+bool SimulatedWorker::is_shared(RowRange shard) const {
+  const ParticipantState* state = participant_ ? &participant_->get_state() : nullptr;
+  return state != nullptr && state->plan && state->plan->find_row_member(shard.begin) != state->find_own_slot();
+}
+
 double SimulatedWorker::use_blocks(const TileLayout& tile, RowRange shard) {
   const double stored_cost = cluster_.options.stored_block_cost;
   if (!tile.column_group || stored_cost == 1) return 1;
@@ -253,7 +260,9 @@ double SimulatedWorker::use_blocks(const TileLayout& tile, RowRange shard) {
   const uint64_t built_row_count = RangeSet(shard).compute_difference(stored_rows).size();
   stored_rows.insert(shard);
   cluster_.built_row_count += built_row_count;
-  return std::lerp(stored_cost, 1, static_cast<double>(built_row_count) / static_cast<double>(shard.size()));
+  const bool needs_order = built_row_count != 0 && is_shared(shard) && ordered_shards_.insert(shard).second;
+  return std::lerp(stored_cost, 1, static_cast<double>(built_row_count) / static_cast<double>(shard.size())) +
+         (needs_order ? cluster_.options.ordering_cost : 0);
 }
 
 double SimulatedWorker::compute_share(RowRange rows) const {
@@ -272,10 +281,7 @@ double SimulatedWorker::count_shard(RowRange shard) {
   const bool is_new = prepared_shards_.insert(shard).second;
   cluster_.prepared_shard_count += is_new ? 1 : 0;
   if (!is_new) return 1;
-  const ParticipantState* state = participant_ ? &participant_->get_state() : nullptr;
-  const bool is_shared =
-      state != nullptr && state->plan && state->plan->find_row_member(shard.begin) != state->find_own_slot();
-  return 1 + cluster_.options.job.shard_setup_cost / 2 * (is_shared ? cluster_.options.shared_setup_share : 1);
+  return 1 + cluster_.options.job.shard_setup_cost / 2 * (is_shared(shard) ? cluster_.options.shared_setup_share : 1);
 }
 
 void SimulatedWorker::perform_action(const LookUpTiles& action) {

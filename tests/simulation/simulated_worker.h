@@ -71,6 +71,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   double count_shard(RowRange shard);
   // Returns the cost of the shard's blocks in a tile, which is 1 unless they are stored.
   double use_blocks(const TileLayout& tile, RowRange shard);
+  // Returns whether `shard` is another member's.
+  [[nodiscard]] bool is_shared(RowRange shard) const;
   [[nodiscard]] std::vector<StoredStripe> list_stored_stripes(const RangeSet& rows) const;
   [[nodiscard]] ColumnGroupSet find_stored_groups() const;
   [[nodiscard]] uint64_t get_shard_rows() const;
@@ -122,6 +124,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   std::shared_ptr<Participant> participant_;
   uint32_t step_index_ = 0;
   std::set<RowRange> prepared_shards_;  // In this step.
+  std::set<RowRange> ordered_shards_;
   uint64_t state_ = 0;
   std::map<uint32_t, StepLayout> layouts_;                    // By step index.
   std::set<std::pair<uint32_t, uint32_t>> finalized_groups_;  // Step index and group index.

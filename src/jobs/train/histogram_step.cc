@@ -47,11 +47,17 @@ StepLayout HistogramStep::create_layout() const {
   layout.shard_setup_cost = estimate_shard_setup_cost(*input_.tree, input_.columns.size(), tiles_.size());
   constexpr double kSecondsPerSharedRow = 15e-9;
   const ClusterShape& cluster = context_.cluster;
-  const uint64_t member_rows = input_.source.count_rows({0, context_.dataset->get_row_count()}) / cluster.worker_count;
+  const uint64_t input_row_count = context_.dataset->get_row_count();
+  const uint64_t counted_row_count = input_.source.count_rows({0, input_row_count});
+  const uint64_t member_rows = counted_row_count / cluster.worker_count;
   layout.holder_setup_seconds =
       kSecondsPerSharedRow * static_cast<double>(member_rows * (cluster.row_group_width - 1)) / cluster.thread_count;
-  // With a filter, building a block takes the rows' classes too.
-  layout.builder_setup_seconds = (context_.job->settings.filter.empty() ? 1 : 2) * layout.holder_setup_seconds;
+  // With a filter, building a block takes the classes of the whole shard, even for a sample.
+  constexpr double kSecondsPerClassifiedRow = 45e-9;
+  const double counted_share = static_cast<double>(counted_row_count) / static_cast<double>(input_row_count);
+  layout.ordering_seconds_per_row =
+      (kSecondsPerSharedRow * counted_share + (context_.job->settings.filter.empty() ? 0 : kSecondsPerClassifiedRow)) /
+      cluster.thread_count;
   std::ranges::transform(tiles_, layout.tiles.begin(), &HistogramTile::layout);
   for (uint32_t index = 0; index < tiles_.size() && cache_.needs_lookup(); ++index)
     layout.tiles[index].part_count = get_parts(index).get_part_count();
@@ -149,6 +155,13 @@ bool HistogramStep::is_mostly_claimed(const CountingClaim& own_claim, std::span<
     }
   }
   return 2 * claimed_cell_count > cell_count;
+}
+
+void HistogramStep::prefetch_row_state(std::span<const RowRange> shards) {
+  std::vector<RowRange> counted_shards(shards.begin(), shards.end());
+  if (!layout_.tiles.front().column_group)
+    std::erase_if(counted_shards, [this](RowRange shard) { return get_exchange(context_).is_remote({shard}); });
+  counter_.prefetch_row_state(counted_shards, {input_.tree, input_.sibling_sets.front().leaves});
 }
 
 Bytes HistogramStep::compute_partial(const TileTask& task, RowRange shard) {

@@ -38,6 +38,7 @@ class HistogramStep : public Step, public BlockLoading {
   [[nodiscard]] StepLayout get_layout() const final { return layout_; }
   TileLookup look_up_tile(const TileTask& task, bool is_owner) final;
   bool awaits_other_job(std::span<const TileTask> tasks) final;
+  void prefetch_row_state(std::span<const RowRange> shards) final;
   Bytes compute_partial(const TileTask& task, RowRange shard) final;
   std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) final;
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const final;

@@ -54,8 +54,8 @@ struct StepLayout {
   double shard_setup_cost = 4;
   // The estimated time for which a holder prepares the other shards of its row group.
   double holder_setup_seconds = 0;
-  // The same for a member that builds their blocks, and so reads their classes and orders them.
-  double builder_setup_seconds = 0;
+  // The time in which a member orders one row of another's shard, and reads its class, before it can build blocks.
+  double ordering_seconds_per_row = 0;
 };
 
 struct TileTask {

@@ -74,15 +74,26 @@ RangeSet StealHandler::select_rows(Slot thief, const wire::StealRequest& request
   return rows;
 }
 
+Seconds StealHandler::Thief::estimate_ordering_time(const RangeSet& rows) const {
+  return ordering_seconds_per_row * static_cast<double>(rows.compute_difference(ordered_rows).size());
+}
+
 // A thief always begins with its own shards, so its later tasks find them prepared.
-CountingTask StealHandler::split_task(const CountingTask& task, Slot thief, double fraction) const {
+CountingTask StealHandler::split_task(const CountingTask& task, const Thief& thief, Seconds& budget) const {
   std::vector<RowRange> shards = select_shards(tasks_.get_shards(), task.rows);
-  const RangeSet& thief_rows = schedule_.grid_row.get_member_rows(thief);
+  const RangeSet& thief_rows = schedule_.grid_row.get_member_rows(thief.slot);
   std::ranges::rotate(shards,
                       std::ranges::find_if(shards, [&](RowRange shard) { return thief_rows.contains(shard.begin); }));
-  shards.resize(static_cast<size_t>(std::lround(fraction * static_cast<double>(shards.size()))));
   CountingTask part{task.position};
-  for (const RowRange shard : shards) part.rows.insert(shard);
+  for (const RowRange shard : shards) {
+    const Seconds shard_time =
+        tasks_.estimate_cost({task.position, RangeSet(shard)}, thief.stored_groups) * thief.row_duration +
+        thief.estimate_ordering_time(RangeSet(shard));
+    const bool fits = shard_time / 2 <= budget;
+    budget -= shard_time;
+    if (!fits) break;
+    part.rows.insert(shard);
+  }
   return part;
 }
 
@@ -99,29 +110,47 @@ bool StealHandler::may_store_blocks(Slot thief, const wire::StealRequest& reques
          lead >= 2 * thief_time + schedule_.links.get_timeouts().failure;
 }
 
+std::vector<CountingTask> StealHandler::select_parts(std::span<const CountingTask> tasks, const RangeSet& rows,
+                                                     const Thief& thief, Seconds max_time) const {
+  const Seconds min_task_time = schedule_.links.get_timeouts().get_min_task_time();
+  if (max_time < min_task_time) return {};
+  // The cost of building blocks depends on the input, so it is known only once the thief has built some.
+  Seconds budget = std::clamp(thief.cold_task_time, min_task_time, max_time);
+  std::vector<CountingTask> parts;
+  for (const CountingTask& task : tasks) {
+    if (parts.size() == thief.max_task_count || budget < min_task_time / 2) break;
+    CountingTask part = split_task({task.position, task.rows.compute_intersection(rows)}, thief, budget);
+    if (!part.rows.empty()) parts.push_back(std::move(part));
+  }
+  return parts;
+}
+
 // The thief gets at most half of the tasks by which it leads, and only whole ones while it has others. It gets tasks
 // whose blocks only this member has if it is idle, and still finishes first.
-std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::StealRequest& request,
+std::vector<CountingTask> StealHandler::select_tasks(Slot slot, const wire::StealRequest& request,
                                                      const RangeSet& rows) const {
-  const bool is_in_row_group = schedule_.grid_row.is_in_row_group(thief);
-  const bool reads_rows = !is_in_row_group || schedule_.links.get_plan().get_member(thief).reads_all_rows();
-  const ColumnGroupSet stored_groups =
-      is_in_row_group ? decode_column_groups(request.stored_column_groups()) : ColumnGroupSet();
+  const bool is_in_row_group = schedule_.grid_row.is_in_row_group(slot);
+  const bool reads_rows = !is_in_row_group || schedule_.links.get_plan().get_member(slot).reads_all_rows();
+  const Seconds row_duration = tasks_.estimate_row_duration();
+  Thief thief{.slot = slot,
+              .max_task_count = request.max_task_count(),
+              .row_duration = request.seconds_per_row() != 0 ? request.seconds_per_row() : row_duration};
+  thief.cold_task_time = static_cast<double>(request.cold_row_count()) * thief.row_duration;
+  if (is_in_row_group) {
+    thief.stored_groups = decode_column_groups(request.stored_column_groups());
+    thief.ordered_rows = decode_range_set(request.ordered_rows());
+    thief.ordering_seconds_per_row = schedule_.ordering_seconds_per_row;
+  }
   const wire::JobSummary& job = schedule_.links.get_plan().get_content().job();
   const bool takes_cold_tasks = reads_rows || !needs_complete_blocks(job);
   const bool is_idle = request.min_lag_seconds() == 0;
-  const Seconds row_duration = tasks_.estimate_row_duration();
-  const Seconds thief_row_duration = request.seconds_per_row() != 0 ? request.seconds_per_row() : row_duration;
   const Seconds lead = tasks_.estimate_running_time() + tasks_.estimate_duration(SIZE_MAX) - request.busy_seconds();
+  const Seconds ordering_time = thief.estimate_ordering_time(rows);
+  const bool is_ordering_cheap = ordering_time == 0 || ordering_time <= kMaxSetupShare * lead;
   Seconds cheap_budget = is_in_row_group && row_duration != 0 ? lead : HUGE_VAL;
-  const Seconds min_task_time = schedule_.links.get_timeouts().get_min_task_time();
-  // The cost of building blocks depends on the input, so it is known only once the thief has built some.
-  const Seconds known_time = static_cast<double>(request.cold_row_count()) * thief_row_duration;
-  const Seconds setup_time = is_in_row_group ? std::max(0.0, schedule_.builder_setup_seconds - known_time) : 0;
-  const Seconds max_time = is_idle ? kMaxLeadShare * (lead - setup_time) : 0;
-  Seconds expensive_budget = std::min(std::max(known_time, min_task_time), max_time);
   std::vector<CountingTask> selected;
   std::vector<CountingTask> expensive_tasks;
+  std::vector<CountingTask> deferred_tasks;
   for (const CountingTask& task : tasks_.get_queue()) {
     if (rows.empty() || task.position >= request.end_position() || selected.size() / 2 >= request.max_task_count()) {
       break;
@@ -130,28 +159,35 @@ std::vector<CountingTask> StealHandler::select_tasks(Slot thief, const wire::Ste
     const bool is_acceptable = is_idle ? !part.rows.empty() : part.rows == task.rows;
     if (!tasks_.is_stealable(task) || !is_acceptable || !(task.is_shared || reads_rows)) continue;
     const std::optional<uint32_t> group = schedule_.tiles[task.position].layout.column_group;
-    if (!takes_cold_tasks && !(group && stored_groups[*group % kMaxColumnGroupCount])) continue;
-    const double thief_cost = tasks_.estimate_cost(part, stored_groups);
-    const Seconds thief_time = thief_cost * thief_row_duration;
+    const bool has_blocks = group && thief.stored_groups[*group % kMaxColumnGroupCount];
+    if (!takes_cold_tasks && !has_blocks) continue;
+    const double thief_cost = tasks_.estimate_cost(part, thief.stored_groups);
+    const Seconds thief_time = thief_cost * thief.row_duration;
     if (schedule_.tiles[task.position].layout.stores_blocks) {
       // A thief with the blocks is their other holder.
-      const bool adds_copy = !stored_groups[group.value() % kMaxColumnGroupCount];
-      if (is_idle && is_in_row_group && adds_copy && part.rows == task.rows &&
-          may_store_blocks(thief, request, thief_time, lead)) {
+      if (is_idle && is_in_row_group && !has_blocks && part.rows == task.rows &&
+          may_store_blocks(slot, request, thief_time, lead)) {
         return {task};
       }
-    } else if (thief_cost <= tasks_.estimate_own_cost(part)) {
+    } else if (is_idle && !has_blocks && tasks_.is_deferred(task)) {
+      deferred_tasks.push_back(std::move(part));
+    } else if (thief_cost <= tasks_.estimate_own_cost(part) && (has_blocks || is_ordering_cheap)) {
       if (cheap_budget < thief_time) continue;
       cheap_budget -= thief_time;
       selected.push_back(std::move(part));
-    } else if (expensive_budget >= min_task_time && expensive_tasks.size() < request.max_task_count()) {
-      if (thief_time > expensive_budget) part = split_task(part, thief, expensive_budget / thief_time);
-      expensive_budget -= thief_time;
-      if (!part.rows.empty()) expensive_tasks.push_back(std::move(part));
+    } else if (is_idle) {
+      expensive_tasks.push_back(std::move(part));
     }
   }
   selected.resize((selected.size() + 1) / 2);
-  return selected.empty() ? expensive_tasks : selected;
+  if (selected.empty()) selected = select_parts(deferred_tasks, thief.ordered_rows, thief, HUGE_VAL);
+  if (!selected.empty()) return selected;
+  if (!is_ordering_cheap) {
+    // If each thief takes its own rows of several tasks, none orders any (journal/short-steps.md).
+    selected = select_parts(expensive_tasks, thief.ordered_rows, thief, kMaxLeadShare * lead);
+    if (!selected.empty() || tasks_.is_step_short()) return selected;
+  }
+  return select_parts(expensive_tasks, rows, thief, kMaxLeadShare * (lead - ordering_time));
 }
 
 void StealHandler::handle_request(Slot thief, const wire::StealRequest& request) {

@@ -21,16 +21,33 @@ class StealHandler {
   void handle_request(Slot thief, const wire::StealRequest& request);
 
  private:
+  // What a request says about the cost of tasks on its sender.
+  struct Thief {
+    Slot slot = 0;
+    size_t max_task_count = 0;
+    Seconds row_duration = 0;
+    Seconds cold_task_time = 0;  // Of the tasks without blocks that it has stolen in this step.
+    // Only a member of the row group has the others.
+    ColumnGroupSet stored_groups;
+    RangeSet ordered_rows;
+    Seconds ordering_seconds_per_row = 0;
+
+    [[nodiscard]] Seconds estimate_ordering_time(const RangeSet& rows) const;
+  };
+
   // Returns the rows of the shards that the thief should count.
   RangeSet select_rows(Slot thief, const wire::StealRequest& request);
   // Limits the number of members that `shard` can crash.
   [[nodiscard]] bool may_read_shard(Slot thief, RowRange shard) const;
-  // Returns the first shards of `task` in the thief's order, with about `fraction` of its rows.
-  [[nodiscard]] CountingTask split_task(const CountingTask& task, Slot thief, double fraction) const;
   // Returns whether the thief may take a task with TileLayout::stores_blocks, which takes it `thief_time`.
   [[nodiscard]] bool may_store_blocks(Slot thief, const wire::StealRequest& request, Seconds thief_time,
                                       Seconds lead) const;
-  [[nodiscard]] std::vector<CountingTask> select_tasks(Slot thief, const wire::StealRequest& request,
+  // Returns the first shards of `task` in the thief's order, which take it about `budget`. Subtracts their time.
+  [[nodiscard]] CountingTask split_task(const CountingTask& task, const Thief& thief, Seconds& budget) const;
+  // Returns parts of the first `tasks`, within `rows`, for which the thief builds blocks in at most `max_time`.
+  [[nodiscard]] std::vector<CountingTask> select_parts(std::span<const CountingTask> tasks, const RangeSet& rows,
+                                                       const Thief& thief, Seconds max_time) const;
+  [[nodiscard]] std::vector<CountingTask> select_tasks(Slot slot, const wire::StealRequest& request,
                                                        const RangeSet& rows) const;
 
   const StepSchedule& schedule_;

@@ -20,7 +20,7 @@ StepSchedule::StepSchedule(StepToken step_token, const StepLayout& layout, const
       resources(member_resources),
       grid_row(links.get_plan(), links.get_slot(), layout),
       shard_setup_cost(layout.shard_setup_cost),
-      builder_setup_seconds(layout.builder_setup_seconds) {
+      ordering_seconds_per_row(layout.ordering_seconds_per_row) {
   for (const TileTask& task : list_unfinished_tasks(layout, start))
     tiles.push_back({task, layout.tiles[task.tile_index]});
 }

@@ -20,6 +20,9 @@ struct MemberResources {
   // By TileLayout::get_group_key: whether this member counts such tiles over its row group, whoever their holder is. A
   // thief has built their blocks, so it keeps them for the rest of the epoch.
   std::map<uint64_t, bool> moved_tiles;
+  // Its own rows, and those that it has counted without blocks. It has their order, which building further blocks
+  // needs.
+  RangeSet ordered_rows;
   // Returns whether tasks of other jobs on the same rows wait for this worker's threads.
   std::function<bool()> is_scan_busy = [] { return false; };
 };
@@ -38,7 +41,7 @@ struct PartialSums {
   [[nodiscard]] uint64_t count_bytes() const;
 };
 
-// What the parts of a TileReducer share. Constant for one step in one epoch, except for resources.moved_tiles.
+// What the parts of a TileReducer share. Constant for one step in one epoch, except for `resources`.
 struct StepSchedule {
   // `start` lists the tiles to skip and the cached parts. The other references must outlive the schedule.
   StepSchedule(StepToken step_token, const StepLayout& layout, const wire::Start& start, PeerLinks& peer_links,
@@ -65,7 +68,7 @@ struct StepSchedule {
   std::vector<ScheduledTile> tiles;  // By position.
   GridRow grid_row;
   double shard_setup_cost = 0;
-  Seconds builder_setup_seconds = 0;
+  Seconds ordering_seconds_per_row = 0;
 };
 
 }  // namespace exactsplit

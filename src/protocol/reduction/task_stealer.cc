@@ -97,6 +97,7 @@ void TaskStealer::start_request() {
   request.set_seconds_per_row(tasks_.estimate_row_duration());
   request.set_cold_row_count(cold_row_count_);
   request.set_has_built_blocks(tasks_.has_built_blocks());
+  *request.mutable_ordered_rows() = encode_range_set(schedule_.resources.ordered_rows);
   request.set_busy_seconds(tasks_.estimate_running_time() + backlog);
   if (has_own_task) request.set_min_lag_seconds(timeouts.get_min_stealable_backlog());
   if (is_idle) {

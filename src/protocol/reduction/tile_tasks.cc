@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace exactsplit {
 namespace {
@@ -14,6 +15,11 @@ constexpr size_t kMaxRunningShardCount = size_t{1} << 15;
 constexpr Seconds kSpeedDecayTime = 1;
 // The time to count stored blocks, relative to reading the input and building them.
 constexpr double kStoredBlockCost = 0.25;
+// A step with at most this many tiles for each holder is short. Its long tasks start in parts, because thieves can
+// take only what has not started (journal/short-steps.md).
+constexpr size_t kMaxShortStepTaskCount = 32;
+// A part has at most this share of a row group's rows until the step's speed is known.
+constexpr double kFirstPartShare = 1.0 / 6;
 
 }  // namespace
 
@@ -53,6 +59,30 @@ TileTasks::TileTasks(const StepSchedule& schedule) : schedule_(schedule) {
     queue_.push_back(std::move(task));
   }
   schedule.actions.emplace_back(std::move(announcement));
+  schedule.resources.ordered_rows.insert(schedule.grid_row.get_member_rows(slot));
+  splits_tasks_ = should_split_tasks();
+  // Later tiles then stay charged while an earlier one is queued, so the window must have room for the whole step.
+  const size_t cold_task_count = std::ranges::count_if(queue_, std::bind_front(&TileTasks::lacks_blocks, this));
+  const size_t max_part_count = queue_.size() + cold_task_count * schedule.grid_row.get_row_group().size();
+  defers_ordering_ =
+      splits_tasks_ && cold_task_count > 0 && max_part_count * max_result_bytes_ <= schedule.get_window_bytes();
+}
+
+bool TileTasks::is_step_short() const {
+  // The last tile finishes late, so its index also tells the step's size in a later epoch.
+  return shared_shards_ && !schedule_.tiles.empty() &&
+         schedule_.tiles.back().task.tile_index < kMaxShortStepTaskCount * schedule_.grid_row.get_row_group().size();
+}
+
+// A holder that builds most of its blocks reads ahead by whole tasks. The results of a task's parts stay charged until
+// the last one is merged, so the window must have room for them.
+bool TileTasks::should_split_tasks() const {
+  const size_t own_shard_count = schedule_.resources.shards.size();
+  const auto has_blocks = [this](const CountingTask& task) { return task.is_shared && !lacks_blocks(task); };
+  const auto stores_blocks = [](const ScheduledTile& tile) { return tile.layout.stores_blocks; };
+  return is_step_short() && std::ranges::none_of(schedule_.tiles, stores_blocks) &&
+         2 * static_cast<size_t>(std::ranges::count_if(queue_, has_blocks)) >= queue_.size() &&
+         2 * get_shards().size() * max_result_bytes_ <= own_shard_count * schedule_.get_window_bytes();
 }
 
 std::optional<bool> TileTasks::is_held(const TileLayout& tile) const {
@@ -90,7 +120,7 @@ bool TileTasks::has_free_capacity(Seconds lookahead) const {
   if (running_shard_count_ >= kMaxRunningShardCount) return false;
   const size_t thread_count = schedule_.resources.thread_count;
   if (schedule_.links.get_peer_count() == 0 || running_positions_.size() < thread_count) return true;
-  if (shared_shards_ && estimate_running_time() > lookahead) return false;
+  if ((splits_tasks_ && recent_cost_ == 0) || (shared_shards_ && estimate_running_time() > lookahead)) return false;
   return running_positions_.size() < kRunningTasksPerThread * thread_count ||
          running_shard_count_ < kRunningShardsPerThread * thread_count;
 }
@@ -99,9 +129,10 @@ uint64_t TileTasks::estimate_result_size(size_t position) const {
   return schedule_.tiles.at(position).layout.partial_bytes;
 }
 
-// All charged tasks precede the queued ones, so the lowest unfinished tile can always start.
+// All charged tasks precede the queued ones, so the lowest unfinished tile can always start. A task's later parts
+// must not wait for the credit of its first.
 bool TileTasks::is_window_full() const {
-  return !queue_.empty() && has_charge() &&
+  return !queue_.empty() && has_charge() && !defers_ordering_ && queue_[0].position != split_position_ &&
          charged_bytes_ + estimate_result_size(queue_[0].position) > schedule_.get_window_bytes();
 }
 
@@ -111,11 +142,53 @@ size_t TileTasks::count_stealing_credits() const {
   return has_charge() ? credit_count : std::max<uint64_t>(1, credit_count);
 }
 
+bool TileTasks::needs_ordering(const CountingTask& task) const {
+  return defers_ordering_ && is_stealable(task) && lacks_blocks(task) &&
+         !task.rows.compute_difference(schedule_.resources.ordered_rows).empty();
+}
+
+bool TileTasks::is_deferred(const CountingTask& task) const {
+  return needs_ordering(task) && task.rows.compute_intersection(schedule_.resources.ordered_rows).empty();
+}
+
 void TileTasks::start_queued_tasks() {
   const Seconds lookahead = schedule_.links.get_timeouts().get_min_stealable_backlog();
-  for (; !queue_.empty() && has_free_capacity(lookahead) && !is_window_full(); queue_.pop_front()) {
-    start_task(queue_[0], get_shards(), /*is_stolen=*/false);
+  while (!queue_.empty() && has_free_capacity(lookahead) && !is_window_full()) {
+    auto task = std::ranges::find_if_not(queue_, std::bind_front(&TileTasks::is_deferred, this));
+    // Ordering is slow, so it does not start ahead of the threads.
+    if (task == queue_.end() && running_positions_.size() >= schedule_.resources.thread_count) return;
+    if (task == queue_.end()) task = queue_.begin();
+    // The planned reads follow the order of the tiles and shards, so the member runs other parts as a thief does.
+    const bool is_out_of_order = is_deferred(*task) || task->position < first_planned_position_;
+    const CountingTask part = select_first_part(*task);
+    first_planned_position_ = std::max(first_planned_position_, part.position + (needs_ordering(*task) ? 1 : 0));
+    if (part.rows != task->rows) split_position_ = part.position;
+    start_task(part, get_shards(), is_out_of_order);
+    remove_tasks({&part, 1});
   }
+}
+
+// A part has at least as many shards as the member's own, which come first. So a step's first task has those.
+CountingTask TileTasks::select_first_part(const CountingTask& task) const {
+  if (!splits_tasks_ || !task.is_shared || !is_stealable(task)) return task;
+  if (needs_ordering(task) && !is_deferred(task))
+    return {task.position, task.rows.compute_intersection(schedule_.resources.ordered_rows), task.is_shared};
+  const double part_count = is_deferred(task) ? HUGE_VAL : std::ceil(estimate_part_count(task));
+  if (part_count <= 1) return task;
+  const std::vector<RowRange> shards = select_shards(get_shards(), task.rows);
+  const auto shard_count = static_cast<size_t>(std::ceil(static_cast<double>(shards.size()) / part_count));
+  CountingTask part{task.position, {}, task.is_shared};
+  for (const RowRange shard : shards | std::views::take(std::max(shard_count, schedule_.resources.shards.size())))
+    part.rows.insert(shard);
+  return part;
+}
+
+double TileTasks::estimate_part_count(const CountingTask& task) const {
+  if (recent_cost_ == 0) {
+    return static_cast<double>(task.rows.size()) /
+           (kFirstPartShare * static_cast<double>(schedule_.grid_row.get_row_group_input().size()));
+  }
+  return estimate_own_cost(task) * estimate_row_duration() / schedule_.links.get_timeouts().get_min_stealable_backlog();
 }
 
 void TileTasks::start_stolen_task(const CountingTask& task, std::span<const RowRange> shards) {
@@ -126,9 +199,12 @@ void TileTasks::start_task(const CountingTask& task, std::span<const RowRange> s
   ComputeTile action{schedule_.token, schedule_.tiles.at(task.position).task, select_shards(shards, task.rows),
                      is_stolen};
   // The tiles in between start on the other threads.
-  if (const size_t distance = schedule_.resources.thread_count; !is_stolen && distance < queue_.size()) {
-    action.task.next_tile_index = schedule_.tiles[queue_[distance].position].task.tile_index;
+  if (!is_stolen && task.position != split_position_) {
+    const auto queued = std::ranges::lower_bound(queue_, task.position, {}, &CountingTask::position);
+    if (const ptrdiff_t distance = schedule_.resources.thread_count; distance < queue_.end() - queued)
+      action.task.next_tile_index = schedule_.tiles[queued[distance].position].task.tile_index;
   }
+  if (lacks_blocks(task)) schedule_.resources.ordered_rows.insert(task.rows);
   running_cost_ += estimate_own_cost(task);
   running_shard_count_ += action.shards.size();
   charged_bytes_ += estimate_result_size(task.position);

@@ -38,6 +38,11 @@ class TileTasks {
   [[nodiscard]] size_t get_next_position() const;
   // The same, but includes the running tasks.
   [[nodiscard]] size_t get_lowest_position() const;
+  // True if each holder of a row group has only a few tasks in the step.
+  [[nodiscard]] bool is_step_short() const;
+  // True if the member leaves the task for last, because it would have to order all of its rows. Their own members need
+  // not.
+  [[nodiscard]] bool is_deferred(const CountingTask& task) const;
   [[nodiscard]] bool is_stealable(const CountingTask& task) const;
   [[nodiscard]] bool has_running_task() const { return !running_positions_.empty(); }
   // True if the threads need another task. Those that wait for a thread should start within `lookahead`.
@@ -83,6 +88,11 @@ class TileTasks {
  private:
   // Returns whether this member counts the tile over its row group, or nothing if each member counts its own rows.
   [[nodiscard]] std::optional<bool> is_held(const TileLayout& tile) const;
+  [[nodiscard]] bool should_split_tasks() const;
+  [[nodiscard]] bool needs_ordering(const CountingTask& task) const;
+  [[nodiscard]] double estimate_part_count(const CountingTask& task) const;
+  // Returns the shards of `task` that start now.
+  [[nodiscard]] CountingTask select_first_part(const CountingTask& task) const;
   void start_task(const CountingTask& task, std::span<const RowRange> shards, bool is_stolen);
   [[nodiscard]] uint64_t estimate_result_size(size_t position) const;
   [[nodiscard]] bool has_charge() const { return has_running_task() || charged_result_count_ != 0; }
@@ -90,6 +100,10 @@ class TileTasks {
   const StepSchedule& schedule_;
   std::optional<std::vector<RowRange>> shared_shards_;  // Absent in a row group of one.
   std::deque<CountingTask> queue_;
+  bool splits_tasks_ = false;
+  bool defers_ordering_ = false;
+  size_t first_planned_position_ = 0;         // The planned reads have passed the earlier tasks.
+  std::optional<size_t> split_position_;      // Of the latest task that started in parts.
   std::map<uint64_t, uint32_t> tile_counts_;  // By group key.
   std::set<size_t> moved_positions_;          // This member has stolen such a tile in an earlier step.
   uint64_t max_result_bytes_ = 1;             // Of any tile, as estimated.

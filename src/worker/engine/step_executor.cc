@@ -172,6 +172,7 @@ void StepExecutor::start_action(const BeginEpoch& action) {
   const auto shards = std::span(action.shards).first(std::min(action.shards.size(), kMaxShardCount));
   epoch_ = {action.plan, action.slot, {shards.begin(), shards.end()}};
   loader_->get_blocks().start_streaming(action.streaming_seconds);
+  lookup_state_ = LookupState::kNone;
   is_cold_ = action.plan->get_member(action.slot).is_cold();
   if (const auto& s3_client = resources_.options.storage.s3_client)
     request_rate_share_ = s3_client->divide_request_rate(action.plan->get_member_count());
@@ -240,27 +241,35 @@ void StepExecutor::reserve_large_tiles(const StepLayout& layout) {
 
 void StepExecutor::start_action(LookUpTiles action) {
   const StepToken token = action.token;
-  submit_task(Activity::kFinalize, token, {}, {}, [this, generation = generation_.load(), action = std::move(action)] {
-    // First, so that the lookup finds all that the other job has finished by then.
-    const bool awaits_other_job = step_->awaits_other_job(action.tasks);
-    TilesLookedUp result{std::vector<TileLookup>(action.tasks.size()), awaits_other_job};
-    context_->task_runner->run_parallel(action.tasks.size(), [&](size_t index) {
-      if (generation != generation_) return;
-      const TileTask& task = action.tasks[index];
-      take_task_times();
-      result.tiles[index] = step_->look_up_tile(task, action.owned_tiles.contains(task.tile_index));
-      result.tiles[index].tile_index = task.tile_index;
-      if (!result.tiles[index].entries.empty()) record_task_times();
-    });
-    std::erase_if(result.tiles, [](const TileLookup& tile) { return tile.parts.empty(); });
-    callbacks_.post_reply([token = action.token, result = std::move(result)](Participant& participant) {
-      participant.handle_lookup_result(token, result);
-    });
-  });
+  // If the previous lookup left tiles to count, this one probably will.
+  const auto counted_tiles = std::exchange(lookup_state_, LookupState::kStarted) == LookupState::kCounted &&
+                                     epoch_.plan->get_row_groups().get_width() > 1
+                                 ? announcement_
+                                 : nullptr;
+  submit_task(Activity::kFinalize, token, {}, {},
+              [this, counted_tiles, generation = generation_.load(), action = std::move(action)] {
+                // First, so that the lookup finds all that the other job has finished by then.
+                const bool awaits_other_job = step_->awaits_other_job(action.tasks);
+                TilesLookedUp result{std::vector<TileLookup>(action.tasks.size()), awaits_other_job};
+                context_->task_runner->run_parallel(action.tasks.size(), [&](size_t index) {
+                  if (generation != generation_) return;
+                  const TileTask& task = action.tasks[index];
+                  take_task_times();
+                  result.tiles[index] = step_->look_up_tile(task, action.owned_tiles.contains(task.tile_index));
+                  result.tiles[index].tile_index = task.tile_index;
+                  if (!result.tiles[index].entries.empty()) record_task_times();
+                });
+                std::erase_if(result.tiles, [](const TileLookup& tile) { return tile.parts.empty(); });
+                callbacks_.post_reply([token = action.token, result = std::move(result)](Participant& participant) {
+                  participant.handle_lookup_result(token, result);
+                });
+                if (counted_tiles && !awaits_other_job) step_->prefetch_row_state(counted_tiles->shards);
+              });
 }
 
 void StepExecutor::start_action(AnnounceTiles action) {
   announcement_ = std::make_shared<const AnnounceTiles>(std::move(action));
+  if (lookup_state_ == LookupState::kStarted) lookup_state_ = LookupState::kCounted;
   next_planned_task_index_ = 0;
   is_filling_cache_ = false;
   const size_t shard_count = announcement_->shards.size();

@@ -49,6 +49,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
 
  private:
   struct TileAccumulator;
+  // Of the epoch's latest lookup.
+  enum class LookupState : uint8_t { kNone, kStarted, kCounted };
   // Tasks start in the order of their ranks, and then of their tiles.
   enum class TaskRank : uint8_t { kTile, kIdleThread };
 
@@ -92,6 +94,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::atomic<bool> is_filling_cache_ = false;  // As in wire::MemberStatistics.
   std::atomic<uint32_t> unfinished_probe_count_ = 0;
   std::shared_ptr<const AnnounceTiles> announcement_;
+  LookupState lookup_state_ = LookupState::kNone;
   uint64_t next_planned_task_index_ = 0;  // Earlier tasks of read_plan_ have started or were skipped.
 
   std::mutex read_plan_mutex_;

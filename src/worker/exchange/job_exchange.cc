@@ -36,6 +36,12 @@ class JobExchange::Call final : public PendingReply {
   }
 
   std::optional<Bytes> wait_for_reply() override {
+    wait_until_finished(Clock::time_point::max());
+    const std::scoped_lock lock(exchange_.mutex_);
+    return std::move(reply_);
+  }
+
+  bool wait_until_finished(Clock::time_point time) override {
     const InputWaitScope wait_scope;
     std::unique_lock lock(exchange_.mutex_);
     while (!is_finished_) {
@@ -48,11 +54,13 @@ class JobExchange::Call final : public PendingReply {
         is_finished_ = true;
       } else if (retry_time_ && now >= *retry_time_) {
         transmit_request();
+      } else if (now >= time) {
+        return false;
       } else {
-        state_changed_.wait_until(lock, std::min(deadline, retry_time_.value_or(deadline)));
+        state_changed_.wait_until(lock, std::min({time, deadline, retry_time_.value_or(deadline)}));
       }
     }
-    return std::move(reply_);
+    return true;
   }
 
   // The remaining methods require the exchange's mutex.

@@ -20,8 +20,11 @@ constexpr size_t kHolderIndex = 1;
 // One member of a row group, whose requests call the other members' handlers directly.
 struct Member final : MemberExchange {
   struct Reply final : PendingReply {
-    explicit Reply(std::function<std::optional<Bytes>()> function) : call(std::move(function)) {}
+    Reply(const Member& member, std::function<std::optional<Bytes>()> function)
+        : peer(member), call(std::move(function)) {}
     std::optional<Bytes> wait_for_reply() override { return call(); }
+    bool wait_until_finished(std::chrono::steady_clock::time_point /*time*/) override { return !peer.is_late; }
+    const Member& peer;
     std::function<std::optional<Bytes>()> call;
   };
 
@@ -47,16 +50,18 @@ struct Member final : MemberExchange {
   std::unique_ptr<PendingReply> send_request(const ExchangeMethod& method, const RequestTarget& target,
                                              ByteView argument) override {
     if (!is_remote(target)) return nullptr;
-    return std::make_unique<Reply>([&peer = find_member(target), method, target, argument = Bytes(argument)] {
-      auto reply = peer.is_reachable ? peer.handlers.at(method.name)(target.shard, argument) : std::nullopt;
-      if (reply) peer.sent_bytes += reply->size();
-      return reply;
-    });
+    return std::make_unique<Reply>(
+        find_member(target), [&peer = find_member(target), method, target, argument = Bytes(argument)] {
+          auto reply = peer.is_reachable ? peer.handlers.at(method.name)(target.shard, argument) : std::nullopt;
+          if (reply) peer.sent_bytes += reply->size();
+          return reply;
+        });
   }
 
   std::deque<Member>& members;
   std::map<std::string, Handler> handlers;
   bool is_reachable = true;
+  bool is_late = false;
   size_t sent_bytes = 0;
   TaskRunner task_runner;
   Cache cache{{.memory_bytes = uint64_t{64} << 20}};
@@ -162,6 +167,16 @@ TEST_F(ShardRouterTest, SendsOneBitForEachRowAndLevel) {
   expect_correct_rows(members_[kShardMemberIndex]);
   for (const ManifestColumn& column : columns_)
     EXPECT_FALSE(members_[kShardMemberIndex].source.has_blocks(kShard, column));
+}
+
+TEST_F(ShardRouterTest, ReadsASplitsColumnIfItsHolderIsLate) {
+  for (const ManifestColumn& column : columns_) members_[kHolderIndex].source.prepare_blocks(kShard, column);
+  members_[kHolderIndex].is_late = true;
+  begin_step(root_);
+  expect_correct_rows(members_[kHolderIndex]);
+  begin_step(add_level(root_, 1));
+  expect_correct_rows(members_[kHolderIndex]);
+  EXPECT_EQ(members_[kHolderIndex].sent_bytes, 0);
 }
 
 TEST_F(ShardRouterTest, FollowsRandomTreesWhileMembersFailAndLoseState) {

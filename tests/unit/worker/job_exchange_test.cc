@@ -106,6 +106,14 @@ TEST_F(JobExchangeTest, WaitsForAMemberThatHasNotStartedTheJobOrTheStep) {
   EXPECT_EQ(reply.get(), "1:a");
 }
 
+TEST_F(JobExchangeTest, KeepsARequestWhoseCallerStopsWaiting) {
+  const std::unique_ptr<PendingReply> pending = start_member(0).send_request(kLeafMethod, get_target(1), "a");
+  EXPECT_FALSE(pending->wait_until_finished(JobExchange::Clock::now() + 10ms));
+  start_member(1);
+  EXPECT_TRUE(pending->wait_until_finished(JobExchange::Clock::time_point::max()));
+  EXPECT_EQ(pending->wait_for_reply(), "1:a");
+}
+
 TEST_F(JobExchangeTest, GetsNoReplyFromAnotherPlanOrALaterStep) {
   JobExchange& exchange = start_member(0);
   start_member(1);
