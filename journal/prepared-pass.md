@@ -49,7 +49,8 @@ A bin is now skipped from a fifth of the rows, not an eighth, because the interl
 ## A holder of a row group
 
 **Question.** What does a holder spend that a single worker does not? 22 Zen 5 machines with two threads each held 170M x 2,000 prepared cells, with
-[scaled effects](short-steps.md), so that the guess had 32 leaves. Their pass took 1.48 core-ns a cell.
+[scaled effects](short-steps.md), so that the guess had 32 leaves. Their pass took 1.48 core-ns a cell. They sent Rice codes, so they formed several row groups,
+presumably two of 11, which is half the width at full size.
 
 **Answer.** No single cost. Shares of one machine's time in the middle of the pass, from different clusters:
 
@@ -68,7 +69,7 @@ No rows are selected unless the job has a filter. Outside that window, stolen ta
 |---|---|
 | The inner loop unpacks the bins, and takes whole runs | Local ns a cell, AVX-512: 0.79 to 0.72. AVX2: 0.76 to 0.74. None before I removed its spills and a multiplication for each group |
 | Sampled overflow checks | 0.72 to 0.69, and 0.74 to 0.69 |
-| A large task lists no segment | Five listed segments of 500 rows sent many runs of 85M rows through the loop that skips rows. Not timed by itself |
+| A large task lists no segment | By the tree's counts, five listed segments of 500 rows sent many runs through the loop that skips rows. Not timed by itself |
 | Reads of four shards at once, across files, and flat hash tables | See below |
 
 Local figures are from eight copies at once on a loaded Zen 5, with uneven leaves and variants that alternate within a process. Seconds on the machines, in alternating runs with one digest:
