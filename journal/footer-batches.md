@@ -25,6 +25,33 @@ Narrow files have no stored batches: their footers cost less than the `open` tha
 
 **Large footers.** A footer over 1 MiB now reserves its memory, as a CSV block does. 32 concurrent ones of 5 MB exceeded a limit of 128 MiB.
 
-**File lists.** Half of a list's peak was one JSON value of all files. Entries are now encoded and decoded one at a time, with the same bytes, and the estimate is
-1.5 instead of 3 KiB a file. The rest is `InputFile` and the readers' state for every file. A million files in 1 GiB need a columnar inventory, and state only
-for a worker's own files. That is not built. No function had over a tenth of the time, which goes to system calls, allocation and text.
+## A million files
+
+They took 76 to 99 s and 1.8 GiB, and were refused below `--memory-limit 3356MiB`. No function had a tenth of the time: each file was opened about 15 times, and
+had 1.5 KiB of state. The changes were not timed one by one, so the table has their share of the earlier profile, of 35 CPU seconds for 200,000 files.
+
+| Change | Share |
+|---|---|
+| A step does not check the version of a file that a read has had to reopen since the last check | 19% |
+| Footers of at least 4,096 narrow files are cached in batches, without the store | 7% |
+| One lock for each shard of the inspection's memo. Files are inspected in place, without a map of their statuses | 8% |
+| `fstatfs` once in 50 ms for each thread, and `stat` instead of `open` on ext4, XFS and tmpfs | 7%, and half of the client |
+| Entries are coded without JSON values, while their optional members repeat those of the previous one | 4%, all serial |
+| One SHA-256 for a range of rows instead of two for each file | 2%, all serial |
+| The CSV layout is on the heap, and the state of a file's readers is allocated when it is used | Memory |
+
+A columnar inventory was not needed for 1 GiB: an entry takes 350 bytes, and its encoding 180. A job holds 4/5 of the list's peak. Only unpartitioned Parquet files
+at plain paths have this estimate, because pruning copies entries, and S3 objects and CSV files keep their readers.
+
+On 2 workers and 8 cores, at a load average of 35 to 55 on the others, three runs each with equal digests:
+
+| Input | Before | After |
+|---|---|---|
+| 1,000,000 files at 1 GiB | Refused | 22.4 s (19.9 to 22.6), 0.70 GiB |
+| A Delta table of 200,000 files | 10.3 s (9.0 to 10.8), 0.44 GiB | 4.4 s (3.8 to 4.7), 0.30 GiB |
+| An Iceberg table of 200,000 files | 10.1 s (10.1 to 10.6), 0.42 GiB | 4.1 s (3.9 to 4.3), 0.24 GiB |
+
+About half of the rest is serial: 5 s for the client's listing, 3 s for the inventory and 1.5 s to decode it. A file is still opened for each column that a step reads.
+
+**What failed.** One worker at 1 GiB did not finish in 200 s. Its cache was full, so it kept no batch, and loaded one again for each of its files. The loader
+now holds its latest batches, up to 1/32 of the cache.

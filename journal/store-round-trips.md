@@ -42,10 +42,13 @@ Together, in three alternating runs, the job takes 2.85 (2.85 to 2.86) seconds, 
 
 One behavior changes: an invalid submission with a request id now stores a reservation first, so it gets 503 instead of 400 while the store rejects writes.
 
+A third pass puts the copies of a small manifest and inventory from memory, together with the manifest, and the save marker together with the probe for an outcome.
+The copies still precede the marker, and are checked after it. The job takes 2.45 s (2.45 to 2.46) against 2.85 (2.85 to 2.86).
+
 ## What remains
 
-The target is missed. The chain has 14 requests: the reservation, the count, the record, its entry, the inventory, the pin, the plan, the manifest, its read, its copy,
-the save marker, the copies' check, the outcome and the barrier. A job that cites a manifest adds up to five lookups of that.
+The chain has 12 requests: the reservation, the count, the record, its entry, the inventory, the pin, the plan, the manifest,
+the save marker, the copies' check, the outcome and the barrier. A job that cites a manifest also reads and copies that, and adds up to five lookups.
 
 | Not done | Reason |
 |---|---|
@@ -54,7 +57,6 @@ the save marker, the copies' check, the outcome and the barrier. A job that cite
 | Overlap the copies, the save marker and their check | A restore between them could leave an effective outcome without its bundle |
 | Start the job while its entry is stored | Built, and gave 2.66 s. A job that was refused at once removed its entry during that put, which then failed the submission |
 | Put the inventory and the pin together | After a crash between them, a job whose S3 input has changed would be refused |
-| Copy the manifest and the inventory from memory | One request. The program would have to return its manifest's bytes |
 
 ## Listings
 
@@ -70,9 +72,11 @@ A live backup may miss objects, and then copies hints that are false for it. So 
 cannot keep. A copy of MinIO's files keeps it, and is repaired by the next periodic listing. Directory stores use no hints.
 
 Among 10,000 jobs, at a load average above 100, `bench/job_listing.py` gives 0.56 s (0.48 to 0.57) for a new worker, and 1.73 s (1.64 to 2.05) for 0.5.0.
-The first listing of a store takes 2.1 s with both. Among 100,000 jobs, a new worker takes 0.54 s (0.38 to 0.78), which misses the target of 0.3 s, and
+The first listing of a store takes 2.1 s with both. Among 100,000 jobs, a new worker took 0.54 s (0.38 to 0.78), and
 the first listing 17.6 s. A run of that size beside 0.5.0 did not end within 10 minutes.
 `test_large_store_is_listed_in_full_once_for_each_copy` shows that the records are no longer listed.
 
-Among 2,000 jobs a new worker takes 0.36 s on 4 cores, and the same worker again, without any barrier, 0.32 s. So the four requests for each listed job
-already exceed the target, and sharing the barriers would gain little.
+A repeated listing was no faster, from which we wrongly concluded that barriers cost little: 100 outcomes exceed their cache, so it also ran a barrier for each.
+A listed job took eight requests, and now takes three: ranged reads of its record and its outcome, and its save marker after one barrier for all. Among 20,000 jobs
+on 4 cores, a new worker takes 0.14 and 0.16 s against 0.32 and 0.33. Among 100,000 jobs on 8 shared cores it takes 0.17 s (0.16 to 0.22) against
+0.34 (0.33 to 0.43), and 0.45 s (0.28 to 0.50) on 4 cores that tests also used.

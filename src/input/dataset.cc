@@ -138,6 +138,7 @@ class Dataset::Implementation {
     first_rows_.reserve(inventory_->files.size() + 1);
     for (const InputFile& file : inventory_->files) {
       first_rows_.push_back(first_rows_.back() + file.row_count);
+      stored_bytes_ += file.size_bytes;
       is_remote_ = is_remote_ || file.uri.starts_with(kS3Scheme);
       const bool is_new_directory = std::exchange(directory, get_directory(file.uri)) != get_directory(file.uri);
       if (is_new_directory && !job.input.is_unchecked_replay() && !inventory_->table) {
@@ -382,6 +383,7 @@ class Dataset::Implementation {
   std::string shared_rules_digest_;
   bool ignores_uncounted_files_;
   bool is_remote_ = false;
+  uint64_t stored_bytes_ = 0;
   std::vector<uint64_t> first_rows_ = {0};  // For each file, and then the row count.
   // The files without rows. Of unpartitioned files with equal columns, only the first.
   std::vector<std::pair<const InputFile*, ColumnNames>> empty_files_;
@@ -437,11 +439,7 @@ void Dataset::record_filtered_rows(RowRange rows, std::span<const uint8_t> class
   }
 }
 
-uint64_t Dataset::get_stored_bytes() const {
-  uint64_t size_bytes = 0;
-  for (const InputFile& file : implementation_->inventory_->files) size_bytes += file.size_bytes;
-  return size_bytes;
-}
+uint64_t Dataset::get_stored_bytes() const { return implementation_->stored_bytes_; }
 
 uint64_t Dataset::get_row_count() const { return implementation_->inventory_->row_count; }
 

@@ -229,3 +229,23 @@ def test_footers_beyond_cache_are_not_read_for_each_column(deployment):
     worker.wait_for_result(job_path)
     size_bytes = sum(path.stat().st_size for path in directory.iterdir())
     assert worker.request_document(job_path + "/report")["input_bytes_read"] < 3 * size_bytes
+
+
+def test_batch_of_footers_beyond_cache_is_not_read_for_each_of_its_files(deployment):
+    directory = deployment.directory / "narrow"
+    directory.mkdir()
+    placeholder = 0x0123456789ABCDEF
+    columns = {f"x{index}": [0.5, 1.5] for index in range(200)} | {"y": [0, 1], "file_index": [placeholder] * 2}
+    stream = pa.BufferOutputStream()
+    pq.write_table(pa.table(columns), stream, compression="none", store_schema=False, write_statistics=["file_index"])
+    template = stream.getvalue().to_pybytes()
+    for index in range(4200):
+        content = template.replace(placeholder.to_bytes(8, "little"), index.to_bytes(8, "little"))
+        (directory / f"{index}.parquet").write_bytes(content)
+    deployment.memory_limit = "64MiB"
+    worker = deployment.start_worker()
+    job = {"input": {"paths": [str(directory)]}, "label": {"column": "y"}, "features": ["x0"], "tree": {"max_depth": 1}}
+    job_path = worker.submit_job(job)
+    worker.wait_for_result(job_path)
+    size_bytes = sum(path.stat().st_size for path in directory.iterdir())
+    assert worker.request_document(job_path + "/report")["input_bytes_read"] < 6 * size_bytes

@@ -27,6 +27,12 @@ std::vector<size_t> list_batch_ends(const PinnedFiles& files) {
                                 [&](size_t index) -> std::string_view { return inventory.files[index].uri; });
 }
 
+uint64_t estimate_batch_bytes(std::span<const ParquetFooter> footers) {
+  uint64_t size_bytes = 0;
+  for (const ParquetFooter& footer : footers) size_bytes += footer.estimate_memory_bytes();
+  return size_bytes;
+}
+
 }  // namespace
 
 FooterLoader::FooterLoader(PinnedFiles& files, JobCache& cache)
@@ -58,10 +64,22 @@ std::shared_ptr<const ParquetFooter> FooterLoader::find_batched_footer(size_t fi
   if (!batch) {
     batch = find_or_load_batch(batch_index, indices);
     if (!batch) return nullptr;
+    keep_recent_batch(batch);
     lock.lock();
     slot.batch = batch;
   }
   return {batch, &(*batch)[file_index - indices.begin]};
+}
+
+void FooterLoader::keep_recent_batch(std::shared_ptr<const Batch> batch) {
+  constexpr uint64_t kCacheDivisor = 32;
+  const uint64_t size_bytes = estimate_batch_bytes(*batch);
+  const std::lock_guard lock(recent_mutex_);
+  for (recent_bytes_ += size_bytes;
+       !recent_batches_.empty() && recent_bytes_ > cache_.get_capacity_bytes() / kCacheDivisor;
+       recent_batches_.pop_front())
+    recent_bytes_ -= recent_batches_.front().size_bytes;
+  recent_batches_.push_back({std::move(batch), size_bytes});
 }
 
 std::shared_ptr<const FooterLoader::Batch> FooterLoader::find_or_load_batch(size_t batch_index, Range file_indices) {
@@ -77,9 +95,8 @@ std::shared_ptr<const FooterLoader::Batch> FooterLoader::find_or_load_batch(size
         has_batch_failed_[batch_index] = true;
         throw NoBatchError();
       }
-      SizedObject<const Batch> result{std::make_shared<const Batch>(std::move(*batch))};
-      for (const ParquetFooter& footer : *result.object) result.size_bytes += footer.estimate_memory_bytes();
-      return result;
+      const uint64_t size_bytes = estimate_batch_bytes(*batch);
+      return SizedObject<const Batch>{std::make_shared<const Batch>(std::move(*batch)), size_bytes};
     });
   } catch (const NoBatchError&) {
     return nullptr;

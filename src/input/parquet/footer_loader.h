@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -37,12 +38,18 @@ class FooterLoader {
   std::optional<Batch> load_batch(const std::string& key, Range file_indices);
   std::optional<Batch> read_batch(Range file_indices);
 
+  void keep_recent_batch(std::shared_ptr<const Batch> batch);
+
   PinnedFiles& files_;
   JobCache& cache_;
   const bool stores_batches_;
   std::vector<size_t> batch_ends_;  // Empty if the input has no batches.
   std::vector<std::atomic<bool>> has_batch_failed_;
   LazyArray<BatchSlot> batches_;
+  // A full cache does not keep a batch, which would then be loaded again for each of its files.
+  std::deque<SizedObject<const Batch>> recent_batches_;
+  uint64_t recent_bytes_ = 0;
+  std::mutex recent_mutex_;
   std::atomic<bool> is_store_unavailable_ = false;
   std::atomic<bool> has_large_footers_ = false;
   FileObjectCache<ParquetFooter> footers_;

@@ -160,8 +160,10 @@ TEST(FileEntryTest, EqualsCanonicalJsonForEveryAsciiCharacterAndMember) {
 std::vector<InputFile> create_runs_of_files() {
   const std::vector<std::vector<TableConstant>> constants = {
       {}, {{0, 0.0}}, {{0, -0.0}}, {{0, std::string(R"("row_count":1},{"files":[\)")}}, {{0, int64_t{1}}, {1, true}}};
+  constexpr size_t kFileCount = 40;
   std::vector<InputFile> files;
-  for (size_t index = 0; index < 40; ++index) {
+  files.reserve(kFileCount);
+  for (size_t index = 0; index < kFileCount; ++index) {
     files.push_back({.uri = fmt::format("/{:02}{}", index, index % 7 == 0 ? R"(","row_count":})" : ""),
                      .version = "1",
                      .size_bytes = index,
