@@ -41,7 +41,7 @@ SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP, "term": signal.SIGTER
 SIZES = {
     "small": {"rows": 1_000_000, "features": 400, "copies": 24, "threads": 1, "depth": 2},
     "local": {"rows": 12_000_000, "features": 600, "copies": 1, "threads": 2, "depth": 6},
-    "guessed": {"rows": 3_000_000, "features": 600, "copies": 17, "threads": 2, "depth": 6},
+    "guessed": {"rows": 3_000_000, "features": 600, "copies": 23, "threads": 2, "depth": 2},
 }
 # Later reader versions refuse identical files.
 READER_VERSION_FOR_COPIES = 2

@@ -124,16 +124,20 @@ four epochs in a row without a finished tile, or half as many as there are membe
 In an epoch of 155 ms, all members also waited 25 ms until the new one had loaded the job. From the second loss on, a new member without results **reports early**:
 it answers the synchronization and the first lookup round at once, unless it is the root or a parent.
 
-Ratios to the job without faults, on 8 reserved CPUs of a loaded machine, with equal digests. Every run is listed. The time without faults varied from 4.6 to 7.1 s, and the
-rate of the losses follows it, so the last column is partly luck.
+Ratios to the job without faults, on 8 reserved CPUs of a loaded machine, with equal digests. That job's pass sets the rate of the losses, and the load changed it,
+so each entry names it. **The six-level job still misses both targets unless its pass is slow.** The gain of early reports is below that noise.
 
 | Input, and replacements in a pass | Before | Streaming | With early reports |
 |---|---|---|---|
-| 6M x 600 in files, 5 | 3.05, and 1.48 against 7.3 s | 1.82 | 1.41, 1.33 |
-| 15 | A timeout at 5 | 4.70, 6.90, a timeout at 2.3 | 2.85, 2.56 |
-| 3M x 600 in MinIO, 5 | 2.41 | Not measured | |
-| 15 | Unfinished after about 4 | 3.91 | |
-| 72M x 60 in files, 5 and 15 | Not measured | Both timed out at 4.6 | |
+| 6M x 600 in files, 5 | 3.05 (2 s), 1.48 (4.0 s) | 1.82 (2.5 s) | 2.34, 2.18 (2.2 s); 1.41, 1.33 (3.3 s) |
+| 15 | A timeout at 5 (2 s) | 4.70 (2.5 s), 6.90 (2.0 s) | 4.84, 5.16 (2.2 s); 2.85, 2.56 (3.3 s) |
+| 3M x 600 in MinIO, 5 | 2.41 (12 s) | | 1.77 (11 s) |
+| 15 | Stopped unfinished | 3.91 (12 s) | |
+| 69M x 600 by rows, depth 2, one guessed pass, 5 and 15 | | | 1.27 (14 s), 2.11 (16 s) |
+| 51M x 600 by rows, depth 2, no guess, 5 and 15 | | | 1.43 (13 s), 2.38 (12 s) |
+| 72M x 60 by rows, 5 and 15 | | Both timed out at 4.6 (4.4 s) | |
+
+Six streamed levels on 7 members take about 1.9x without any other cost, so 1.6x needs cheaper blocks, not a better schedule.
 
 **What remains.**
 
