@@ -43,15 +43,15 @@ had 1.5 KiB of state. The changes were not timed one by one, so the table has th
 A columnar inventory was not needed for 1 GiB: an entry takes 350 bytes, and its encoding 180. A job holds 4/5 of the list's peak. Only unpartitioned Parquet files
 at plain paths have this estimate, because pruning copies entries, and S3 objects and CSV files keep their readers.
 
-On 2 workers and 8 cores, at a load average of 35 to 55 on the others, three runs each with equal digests:
+On 2 workers and 8 cores, at a load average of 33 to 55 on the others, three runs each with equal digests:
 
 | Input | Before | After |
 |---|---|---|
-| 1,000,000 files at 1 GiB | Refused | 22.4 s (19.9 to 22.6), 0.70 GiB |
+| 1,000,000 files at 1 GiB | Refused | 20.7 s (20.6 to 22.2), 0.70 GiB. An earlier series gave 22.4 s (19.9 to 22.6) |
 | A Delta table of 200,000 files | 10.3 s (9.0 to 10.8), 0.44 GiB | 4.4 s (3.8 to 4.7), 0.30 GiB |
 | An Iceberg table of 200,000 files | 10.1 s (10.1 to 10.6), 0.42 GiB | 4.1 s (3.9 to 4.3), 0.24 GiB |
 
 About half of the rest is serial: 5 s for the client's listing, 3 s for the inventory and 1.5 s to decode it. A file is still opened for each column that a step reads.
 
 **What failed.** One worker at 1 GiB did not finish in 200 s. Its cache was full, so it kept no batch, and loaded one again for each of its files. The loader
-now holds its latest batches, up to 1/32 of the cache.
+now holds its latest batches, up to 1/32 of the cache, and that job takes 41 s and 0.87 GiB.
