@@ -148,6 +148,15 @@ TEST(StealingTest, BalancesAStepThatFitsInTheCreditWindow) {
   EXPECT_EQ(cluster.store.plans.size(), 1);
 }
 
+TEST(StealingTest, FollowsChangingSpeedsWithoutLookups) {
+  SimulationOptions options = create_options(49);
+  options.job.has_parts = false;
+  SimulatedCluster cluster(options);
+  alternate_speeds(cluster);
+  EXPECT_LT(measure_lost_time(cluster), 3);
+  EXPECT_EQ(cluster.store.plans.size(), 1);
+}
+
 TEST(StealingTest, FollowsSpeedsThatChangeWithinAStep) {
   constexpr uint64_t kSeedCount = 8;  // One draw of the speeds loses 1.3 to 4.6 s.
   Seconds lost_time = 0;
