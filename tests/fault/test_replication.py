@@ -30,7 +30,7 @@ class Holders:
         self.job_path.write_text(json.dumps(self.job))
         self.directories = []
 
-    def add_worker(self, paths=(), directory=None, launcher=()):
+    def add_worker(self, paths=(), directory=None, launcher=(), options=()):
         if directory is None:
             directory = self.deployment.directory / f"disk{len(self.directories)}"
             directory.mkdir()
@@ -38,7 +38,7 @@ class Holders:
         for path in paths:
             (directory / "loans/night").mkdir(parents=True, exist_ok=True)
             shutil.copy(path, directory / "loans/night")
-        return self.deployment.start_worker("--data-directory", directory, launcher=launcher)
+        return self.deployment.start_worker("--data-directory", directory, *options, launcher=launcher)
 
     def list_arguments(self, copy_count, *workers):
         addresses = ",".join(worker.address for worker in workers)
@@ -85,6 +85,19 @@ def kill_worker(worker):
 
 def list_names(directory):
     return {path.name for path in directory.rglob("*.parquet")}
+
+
+def test_copies_stay_in_sets_as_large_as_a_grid_row(deployment):
+    holders = Holders(deployment, file_count=18)
+    workers = [holders.add_worker(holders.paths[index::9], options=["--reduction-radix", "3"]) for index in range(9)]
+    wait_until(lambda: len(workers[0].request_document("/v1/workers")["workers"]) == len(workers))
+    summary = holders.replicate_files(2, workers[0])
+    names = [list_names(directory) for directory in holders.directories]
+    for own_names in names:
+        neighbor_names = set().union(*(other for other in names if other & own_names))
+        assert sum(bool(other & neighbor_names) for other in names) <= 3
+    policy = workers[0].run_job(replace_input(holders.job, inventory=summary["digest"]))
+    assert policy == workers[0].run_job(holders.shared_job)
 
 
 def test_job_survives_each_holder_while_copies_are_restored(holders):
