@@ -169,3 +169,48 @@ job's CPU time. The copy from the page cache adds 1.0 and binning 1.1. Reusing t
 
 **Questions.** Where does the first search of 100 x 2.5M x 2,000 `local://` cells spend its time? Should it keep its bins in memory, on disk, or not at all?
 What do two holders gain? One machine cannot answer these: its workers share a disk, and their pages have been touched before.
+
+**Answer.** With one holder, the job ends with its slowest machine, and is 1.0x to 1.3x as fast as in 0.5.0. With two it is 1.8x. Both miss their targets, 1.5x and 2.2x.
+
+Realistic rows (seed 21) in files of 250,000, the default criterion, a stored manifest and inventory, and no blocks. Each machine has 2 cores and 8 GiB. Times are the
+report's seconds, every run is listed, and digests were equal. The Zen 4 workers had first run a job of 10 s on other rows, which tells them the manifest and their speeds.
+
+| Machines and build | Holders, rows, leaves, passes | 0.5.0 | This build | First pass: 0.5.0 / this build | Its median member's tasks |
+|---|---|---|---|---|---|
+| Zen 5, before the changes below | One, 250M, 51, 1 | 43.7 | 48.7, and 44.6 at `--memory-limit 2GiB` | 33.6 / 35.7, 33.4 | 16.6 / 16.0, 15.7 |
+| | Two, 125M, 39, 2 | 69.8, of which 16 hashed the files after a restart | 45.3 | 41.3 / 30.2 | 18.5 / 17.2 |
+| Zen 4, after them | One | 75.9, 73.9 | 58.4, 70.1 | 62.7, 59.7 / 47.3, 55.5 | 20.8, 21.3 / 19.8, 19.4 |
+| | Two | 80.3 | **45.0** | 66.3 / 29.6 | 22.2 / 17.9 |
+
+`replicate` wrote the first two-holder input, in three minutes. For the second, each machine generated copies for five others of its set of ten.
+
+### One holder
+
+**Wrong guess.** From [25 machines](many-searches-on-machines.md) we blamed page faults and block writes. But this job's guess is strong, so it writes only its candidates' blocks (0.6 GB),
+and reads with direct I/O. The mean of four Zen 5 profiles of the pass, in core-seconds for 5 billion cells, against a roofline of 9:
+
+| Counting | Snappy and its copies | Rice code | Binning | Sort, packing, fingerprint | Other user time | Tasks' kernel time | Network threads and tunnels | Lost to the host |
+|---|---|---|---|---|---|---|---|---|
+| 3.0 | 2.6 | 2.2 | 1.9 | 2.2 | 4.5 | 4.1 | About 7 | About 3 |
+
+Counting fell from 6.2, and the sort took back a part. A third of the rest moves 860 MB of sums, which are near their entropy: 2.5M rows fill 2M counters a column.
+The slowest machine needs 2.2 to 2.8 times the median's time, and one lost 14 core-seconds to its host. On Zen 4 the two slowest sent as much as the others, so the speed
+that exempts a member from merging had apparently not identified them. Merging and receiving are about a fifth of such a member's pass, so that could not give 1.5x either.
+
+### Two holders
+
+| Cause | Change | Evidence |
+|---|---|---|
+| Thieves must be in the victim's grid row, and `replicate` scattered copies over all 100 workers | Copies stay in a set as large as a grid row, and a plan gives adjacent slots to workers that share files | Mean stolen seconds rose from 0.2 to 1.8, and the slowest member's tasks fell from 1.74 to 1.44 times the median's. Simulated passes with 12 slow members: 25.6 to 26.5 s before, and 17.4 to 20.8 after |
+| A weak guess kept 3.4 GB of blocks in new pages: 8.7 of about 30 core-seconds | That pass and its repair use the disk alone | A worker's peak memory fell from 4.0 to 1.1 GB. The median member's repair rose from 0.7 to 2.8 s, and one member waited 17 s for its disk |
+
+The two changes were not timed apart, and the machines differed. The next search pays for the pages instead.
+
+Pairs would let a thief take whole tasks, but a lost holder would double its partner's rows. Letting thieves take parts of tasks before they are idle gained 5 to 10% in
+the simulator. It was left out, because such eagerness [lost on machines](task-stealing.md). Copies that other tools have scattered still rarely help.
+
+### One process
+
+2M x 1,000 on 8 vCPUs of a busy Zen 5. From cached bins, the search now equals 0.5.0's: 0.48, 0.48 and 0.44 s against 0.51, 0.47 and 0.46. With freezing it is still slower,
+by medians of 12 alternating runs 1.93 s against 1.73. The freeze accounts for 0.13 s, of which the sort is 0.05, the last four levels for 0.05, and the exit for 0.03.
+Without `reuse_histograms` it took 1.86 s.
