@@ -95,3 +95,8 @@ That is 7 times the limit. The run of 37.0 s, from `bench/time_table.py`, in sec
 
 **Wrong guess.** On 22 machines the time outside the pass had fallen to 7 to 9 s, from which we estimated 11 s at this size. It is 19 s, because a step's slowest of 499 machines
 is much slower than that of 22. A tail cannot be tuned on one row group.
+
+## Release 0.6.0
+
+**Questions.** What does the release take at full size, beside 0.5.0 on the same machines? Do the shorter pass, the rules for thieves in short steps and stealing in `prepare` hold
+with many row groups? Do 40 billion rows give 0.5.0's digest, and does memory stay flat?
