@@ -19,4 +19,15 @@ declared in `step/` and defined beside the table of kinds in `jobs/`.
 **Reader rules.** A rule is a named constant with its first and last version. An enumeration with a separate table would have named
 each rule twice. The rules have their own header, because `job.h` reaches most source files, and a new rule would rebuild them all.
 
-**Not done.** The S3 client of the input is still a global. Passing it changes about 130 lines that pass a data directory.
+**S3 clients.** The input's client is passed with the data directory, in `InputStorage`. The stores' client is still a global, which only
+`store/store.cc` uses.
+
+**Counts.** Before is 72b89bba. Fields are a class's own, without those of its parts.
+
+| Figure | Before | Release 0.6.0 |
+|---|---|---|
+| Pairs of directories that include each other | 26 | 0 |
+| Lines that compare `reader_version` with a literal version | 66 | 0. Six compare it with a release's named version, to read that release's objects |
+| Files that match the [pattern of the class layout](statistic-interface.md) | 31 | 2 |
+| Lines that name the input's global S3 client | 26 | 0 |
+| Fields of `Proposer`, `JobLoader` and `JobHost` | 39, 28, 27 | 11, 11, 14 |
