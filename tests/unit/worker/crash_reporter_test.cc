@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstdlib>
 #include <optional>
@@ -52,7 +53,12 @@ TEST_F(CrashReporterDeathTest, RecordsTheRowsThatCrashedTwoReaders) {
 
 TEST_F(CrashReporterDeathTest, IgnoresASignalFromAnotherProcess) {
   const auto receive_signal = [] {
-    if (fork() == 0) _exit(kill(getppid(), SIGABRT));
+    // ThreadSanitizer deadlocks on a signal within fork, so the child waits until the parent closes a pipe.
+    std::array<int, 2> descriptors{};
+    ASSERT_EQ(pipe(descriptors.data()), 0);
+    const bool is_child = fork() == 0;
+    close(descriptors[1]);
+    if (char byte = 0; is_child && read(descriptors[0], &byte, 1) == 0) _exit(kill(getppid(), SIGABRT));
     while (true) pause();
   };
   EXPECT_DEATH(crash_while_reading(1, {100, 200}, receive_signal), "");
