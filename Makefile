@@ -32,7 +32,7 @@ export ARROW_DEFAULT_MEMORY_POOL := system
 endif
 
 .PHONY: build environment iceberg-environment browser configure generate build-all test test-quick test-unit test-end-to-end \
-	build-fuzzers fuzz lint lint-format lint-python lint-type-names lint-layers lint-cpp demo dist wheel image clean
+	test-earlier-release build-fuzzers fuzz lint lint-format lint-python lint-type-names lint-layers lint-cpp demo dist wheel image clean
 .NOTPARALLEL:
 
 build: configure
@@ -73,6 +73,9 @@ test-end-to-end: build browser iceberg-environment
 	scripts/check_sanitizer_reports.sh $(BUILD_DIRECTORY)/sanitizer_reports \
 	  .env-iceberg/bin/python -m pytest --numprocesses $$((($(JOBS) + 1) / 2)) --dist loadgroup $(PYTEST_OPTIONS) \
 	  tests/engines tests/iceberg tests/kubernetes
+
+test-earlier-release: build
+	pytest $(PYTEST_OPTIONS) tests/earlier_release
 
 build-fuzzers:
 	$(MAKE) build-all PRESET=clang

@@ -1,8 +1,6 @@
 """Amounts, weights and propensities: rounding, refusals, and the commands that use their policies."""
 
 import json
-import os
-import subprocess
 from decimal import Decimal
 
 import duckdb
@@ -242,30 +240,6 @@ def test_python_trains_on_a_data_frame(policy_path):
     for value in leaves[leaves.is_assigned].mean_payoff:
         assert f"mean payoff {value:.6g}" in run_command("show", policy_path).stdout
     assert set(apply_policy(policy, TABLE.to_pandas(), program=PROGRAM).treatment) == {"control", "a"}
-
-
-@pytest.mark.skipif("EXACTSPLIT_0_5_0" not in os.environ, reason="EXACTSPLIT_0_5_0 does not name that release")
-def test_earlier_release_refuses_jobs_and_policies(policy_path, tmp_path):
-    jobs = [
-        create_logged_job(),
-        create_logged_job({"costs": None}, **LABEL_MEMBERS),
-        create_logged_job({"costs": None, "propensity_column": None}, **LABEL_MEMBERS, weight_column="weight"),
-    ]
-    commands = [["run", write_job(tmp_path / str(index), job, [TABLE])] for index, job in enumerate(jobs)]
-    for arguments in [*commands, ["show", policy_path], ["verify", policy_path.with_suffix(".bundle")]]:
-        process = subprocess.run([os.environ["EXACTSPLIT_0_5_0"], *arguments], capture_output=True, text=True)
-        assert process.returncode == 2 and "unknown key" in process.stderr, process.stderr
-
-
-@pytest.mark.skipif("EXACTSPLIT_0_5_0" not in os.environ, reason="EXACTSPLIT_0_5_0 does not name that release")
-def test_workers_of_earlier_release_do_not_harm_the_job(policy_path, tmp_path):
-    job = create_logged_job(input={"paths": [str(policy_path.parent / "data")]})
-    with Deployment(tmp_path) as deployment:
-        earlier_workers = [deployment.start_worker(program=os.environ["EXACTSPLIT_0_5_0"]) for _ in range(2)]
-        acceptor, _ = (deployment.start_worker() for _ in range(2))
-        api_path = acceptor.submit_job(job, worker_count=4)
-        for worker in (earlier_workers[0], acceptor):
-            assert worker.wait_for_result(api_path) == policy_path.read_bytes()
 
 
 def test_holders_get_amounts_of_files_that_they_cannot_read(tmp_path):

@@ -1,15 +1,12 @@
 """Constraints in job files, and policies with them in each command."""
 
 import json
-import os
-import subprocess
 
 import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
-from deployment import Deployment
 from exactsplit import apply_policy, run_local_job
 from support.amounts import create_logged_job
 from support.jobs import create_job, create_table, write_job
@@ -32,7 +29,6 @@ def create_budget_table():
 
 
 TABLE = create_budget_table()
-requires_earlier_release = pytest.mark.skipif("EXACTSPLIT_0_5_0" not in os.environ, reason="EXACTSPLIT_0_5_0 is unset")
 
 
 def create_budget_job(limits=(SHARE, COST, RATE), constraints=(), **members):
@@ -221,24 +217,3 @@ def test_python_trains_and_applies(policy_path):
     assert policy.nodes[policy.nodes.is_leaf].treatment.tolist() == policy.allocation.treatment.tolist()
     decisions = apply_policy(policy, TABLE.to_pandas()[["x", "channel", "risk"]], program=PROGRAM)
     assert (decisions.treatment == "a").sum() == policy.allocation.row_count.sum() > 0
-
-
-@requires_earlier_release
-def test_earlier_release_refuses_jobs_and_policies(policy_path):
-    commands = {"run": "job.json", "show": "policy.json", "verify": "policy.bundle"}
-    for command, name in commands.items():
-        arguments = [os.environ["EXACTSPLIT_0_5_0"], command, policy_path.with_name(name)]
-        process = subprocess.run(arguments, capture_output=True, text=True)
-        assert process.returncode == 2 and "unknown key" in process.stderr, process.stderr
-
-
-@requires_earlier_release
-@pytest.mark.parametrize("reader_version", [4, 5])
-def test_workers_of_earlier_release_do_not_harm_the_job(policy_path, tmp_path, reader_version):
-    job = create_budget_job(input={"paths": [str(policy_path.parent / "data")], "reader_version": reader_version})
-    with Deployment(tmp_path) as deployment:
-        earlier_workers = [deployment.start_worker(program=os.environ["EXACTSPLIT_0_5_0"]) for _ in range(2)]
-        acceptor, _ = (deployment.start_worker() for _ in range(2))
-        api_path = acceptor.submit_job(job, worker_count=4)
-        for worker in (earlier_workers[0], acceptor):
-            assert worker.wait_for_result(api_path) == policy_path.read_bytes()
