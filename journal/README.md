@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their measurements, what failed, and the choice. Entries
-describe the code at their time. [bugs/](bugs/) has one entry for each bug, named by its subject.
+describe the code at their time. [bugs/](bugs/) has one entry for each bug, named by its subject. Models wrote this project: the testers and
+reviewers in these entries are model instances that did not write the code in question.
 
 ## The search
 

@@ -34,7 +34,7 @@ class RunReport {
   // `load_plan` is called concurrently with their epochs, and may return null.
   void add_missing_plans(const std::function<PlanPointer(uint64_t)>& load_plan);
 
-  // Returns the document that docs/architecture.md describes. `total_seconds` is the time since submission.
+  // Returns the document that docs/run-report.md describes. `total_seconds` is the time since submission.
   [[nodiscard]] nlohmann::json build_document(double total_seconds) const;
 
  private:
