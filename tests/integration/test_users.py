@@ -347,3 +347,15 @@ def test_checks_of_policy_do_not_pass_for_token_that_sees_less(add_user, alice, 
     process = other.run_command("evaluate", paths["edited"], training_file, exit_code=2)
     assert "another user's job" in process.stderr
     assert outcome["id"] not in process.stderr
+
+
+def test_token_exports_its_job_from_backup_without_owner_index(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        job, worker = deployment.generate_job(), deployment.start_worker()
+        owner, other = (create_user(deployment, worker, name, "analyst", job["input"]["paths"]) for name in "ab")
+        job_id = owner.wait_for_outcome(owner.submit_job(job))["id"]
+        shutil.rmtree(tmp_path / "store/owners")
+        other.run_command("export", job_id, "--bundle", "--output", tmp_path / "other.bundle", exit_code=2)
+        assert not (tmp_path / "store/owners").exists()
+        owner.run_command("export", job_id, "--bundle", "--output", tmp_path / "policy.bundle")
+        assert (owner.list_job_ids(), other.list_job_ids()) == ([job_id], [])

@@ -307,6 +307,9 @@ HttpResponse get_outcome(ApiContext& context, const HttpRequest& request) {
   // The parsed header, the outcome and its description.
   constexpr uint64_t kHeaderCopyCount = 3;
   auto outcome = find_outcome(context, request);
+  // The client may request the objects that the outcome names next.
+  if (!may_read_all(request))
+    context.services.job_store.restore_owner_entries(*find_record(context, get_job_id(request)), *outcome);
   if (!outcome->large_object) return create_json_response(describe_outcome(*outcome));
   ObjectReader reader(context.services.store, *outcome->large_object, get_stream_chunk_size(context));
   const uint64_t header_size = outcome->header_size;

@@ -63,12 +63,17 @@ void visit_bundle_keys(const Outcome& outcome, const std::function<void(const st
                    [&] { visit_key("inventories/" + outcome.inventory_digest); });
 }
 
+// As visit_bundle_keys, but also visits the inventory of a job without a manifest.
+void visit_named_keys(const Outcome& outcome, const std::function<void(const std::string&)>& visit_key) {
+  visit_bundle_keys(outcome, visit_key);
+  if (!outcome.details.contains("manifest") && !outcome.inventory_digest.empty())
+    visit_key("inventories/" + outcome.inventory_digest);
+}
+
 // Makes the job's submitter an owner of the objects that `outcome` names, or logs why it was denied.
 void record_access(Store& store, const JobRecord& record, const Outcome& outcome) {
   if (record.submitter.empty()) return;
-  visit_bundle_keys(outcome, [&](const std::string& key) { put_owned_object(store, record.get_owner(), key); });
-  if (!outcome.details.contains("manifest") && !outcome.inventory_digest.empty())
-    put_owned_object(store, record.get_owner(), "inventories/" + outcome.inventory_digest);
+  visit_named_keys(outcome, [&](const std::string& key) { put_owned_object(store, record.get_owner(), key); });
   if (outcome.cause == ErrorCause::kForbidden)
     put_audit_entry(store, "denial", record.submitter, {{"job_id", record.id}, {"reason", outcome.error}});
 }
@@ -220,6 +225,16 @@ void JobStore::complete_submission(const JobRecord& stored) {
   put_submission_time(store_, stored.id, stored.submission_time_ms);
   put_owned_job(store_, stored.get_owner(), {stored.submission_time_ms, stored.id});
   if (!has_outcome(stored)) put_index_entry(pool_id_, stored);
+}
+
+void JobStore::restore_owner_entries(const JobRecord& record, const Outcome& outcome) {
+  if (record.submitter.empty()) return;
+  const Owner owner = record.get_owner();
+  const auto restore_entry = [&](const std::string& key) {
+    if (!is_owned_object(store_, owner, key)) put_owned_object(store_, owner, key);
+  };
+  restore_entry(OwnedJob{record.submission_time_ms, record.id}.get_key());
+  visit_named_keys(outcome, restore_entry);
 }
 
 void JobStore::put_index_entry(const std::string& pool_id, const JobRecord& record) {

@@ -104,6 +104,9 @@ class JobStore {
   // Returns the durable outcome, or null if the job has none. See Outcome::large_object.
   std::shared_ptr<const Outcome> load_outcome(const JobRecord& record);
 
+  // Puts the job's missing entries of owner_index.h. A backup lacks them if it copied that index before the job.
+  void restore_owner_entries(const JobRecord& record, const Outcome& outcome);
+
   // Returns the job's durable outcome if this JobStore has put it since `start_time`, or else null. A request that
   // began at `start_time` may show it without reading it back. Does not block.
   std::shared_ptr<const Outcome> find_own_outcome(const JobRecord& record,

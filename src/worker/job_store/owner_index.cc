@@ -23,8 +23,10 @@ bool is_owned_object(Store& store, const Owner& owner, const std::string& key) {
   return store.contains(get_owner_prefix(owner) + key);
 }
 
+std::string OwnedJob::get_key() const { return fmt::format("jobs/{},{}", submission_time_ms, id); }
+
 void put_owned_job(Store& store, const Owner& owner, const OwnedJob& job) {
-  put_owned_object(store, owner, fmt::format("jobs/{},{}", job.submission_time_ms, job.id));
+  put_owned_object(store, owner, job.get_key());
 }
 
 std::vector<OwnedJob> list_owned_jobs(Store& store, const Owner& owner) {

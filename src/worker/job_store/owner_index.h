@@ -22,10 +22,12 @@ struct OwnedJob {
   int64_t submission_time_ms = 0;
   std::string id;
 
+  [[nodiscard]] std::string get_key() const;
   auto operator<=>(const OwnedJob&) const = default;
 };
 
-// `key` is that of a manifest or an inventory. The entry is durable after the store's next durable put or confirm_puts.
+// `key` is that of a manifest, an inventory or an OwnedJob. The entry is durable after the store's next durable put or
+// confirm_puts.
 void put_owned_object(Store& store, const Owner& owner, const std::string& key);
 bool is_owned_object(Store& store, const Owner& owner, const std::string& key);
 
