@@ -100,3 +100,55 @@ is much slower than that of 22. A tail cannot be tuned on one row group.
 
 **Questions.** What does the release take at full size, beside 0.5.0 on the same machines? Do the shorter pass, the rules for thieves in short steps and stealing in `prepare` hold
 with many row groups? Do 40 billion rows give 0.5.0's digest, and does memory stay flat?
+
+**Answer.** A search takes 30.5 to 31.9 s, and 39.9 s just after `prepare`. On the same machines, 0.5.0 takes 62.0 and 71.4 s while it generates its rows. The target of 18 s is missed.
+
+Commit 57b448d9. 600 machines were refused again, so the setup is that of the first run, on Zen 4. The median machine took 0.44 ns for an increment, as in the second run. I dropped the blocks
+before the disk probe, so I assume that run's limit of 5.3 s. 0.07% of the blocks found no room. Release 0.5.0 ran afterwards, not in alternation.
+
+| Job | Client's seconds | Release 0.5.0 | Digest | GB sent by a member |
+|---|---|---|---|---|
+| `prepare`, to 1.34 bytes a cell | 223: 184 for the blocks, where the median member needed 62, and 29 for second copies | | | |
+| Default criterion, counting all rows | 39.9 (the first), **31.9, 30.5, 31.3** | 71.4, 62.0 | `5b0e67fa` in both | 0.24, and 0.77 in 0.5.0 |
+| `euclidean` | 30.3 | 58.9 | `9ecdb90f` in both | 0.24 |
+| A new filter. The same after a holder was lost | 39.4, 41.2 | | `1be7441a`, as in the earlier runs | 0.26 |
+| The default job, with a worker killed in the pass | 39.7 | | `5b0e67fa` | 0.27 |
+| The default job from kept histograms | **3.9** | | `5b0e67fa` | 0 |
+| Two other payoffs, with new nodes | 19.5, 18.3 | | Not compared | 0.14, 0.11 |
+
+Every search without a fault had one epoch. `prepare` had two, because it evicted a member that paused or sent slowly. The run of 31.9 s:
+
+| Phase | Seconds | Half | 90% | Last | Threads: count / merge and score / input wait / peer wait | CPU: worker / its kernel / network and other / host / disk wait / idle |
+|---|---|---|---|---|---|---|
+| Planning | 0.5 | | | | | |
+| Validation, confounding | 0.5 | 0.1 | 0.2 | 0.4 | | 80% idle |
+| Sample | 1.4 | 0.4 | 0.6 | 1.4 | 58% / 2% / 4% / 36% | 37% / 5% / 7% / 7% / 0% / 44% |
+| Guess, sum of five steps | 9.3 | 4.9 | 6.3 | 9.0 | 57% / 1% / 7% / 35% | 46% / 4% / 10% / 7% / 0% / 33% |
+| Pass | 18.1 | 12.7 | 14.0 | 17.6 | 84% / 1% / 6% / 8% | 64% / 9% / 8% / 6% / 0% / 13% |
+| Cutoffs, two steps | 1.3 | 0.3 | 0.4 | 1.1 | 26% / 4% / 34% / 36% | 15% / 2% / 8% / 6% / 1% / 69% |
+| Saving, and the client | 0.8 | | | | | |
+
+Against the second run, the median member ends its pass at 12.7 s instead of 15.3, and its guess at 4.9 s instead of 6.1. But the pass's tail grew from 1.4 to 3.6 s. The last member's
+threads waited 17.7 s for its disk, and the one before it had lost 10 CPU seconds to its host. The changes were not timed apart at this size.
+
+| Cost | Measurement | Next design |
+|---|---|---|
+| The pass is CPU-bound | 1.3 core-ns a cell for the median member's own tasks. With its waits and stolen tasks, that member needs 12.7 s | Tables that fit the L1 cache, or row ids listed by bin |
+| A stalled disk holds its running tasks | The pass's tail of 3.6 s, and 120 s of `prepare` | Run a stalled task again elsewhere, and take the first result. That needs room for second copies |
+| Five steps of the guess wait for the slowest of 499 | 4.9 s for the median, and 9.3 in all | Guess two levels in one step, and let the pass skip the candidates |
+| `prepare` gained little from stealing | No member stole for more than 10 s, presumably because the disks were full | More disk than blocks |
+
+### 40 billion rows
+
+20 features, 80M rows on each of 498 workers, the default criterion, and 64 leaves. All four jobs counted 40,000,000,000 rows, and gave the digest `115a0445`.
+
+| Job | Client's seconds |
+|---|---|
+| Release 0.5.0, generating the rows on 499 new workers | 30.3 |
+| Generating the rows | **44.8** |
+| `prepare`, after that job | 17 |
+| From blocks | 28.2, 24.6 |
+
+So the first search was slower than in 0.5.0, in one run each. Each of its levels took about 1.5 times as long. It began seconds after the workers had dropped 11 TB of blocks, with full caches, and wrote new
+blocks. I did not separate these causes. From blocks, the median member counts for 5 s in all, and the rest is waiting, of which 5 s were one member's input in the first level.
+A member sent 26 MB. Its peak memory stayed at the 6.1 GB of the earlier jobs, so this run shows only that the limit held.
