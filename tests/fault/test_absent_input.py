@@ -144,6 +144,28 @@ def test_high_priority_job_on_absent_files_lets_other_job_run(deployment):
     worker.wait_for_result(job_path)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an admitted job finds that its input has returned")
+def test_job_regains_its_priority_when_its_holder_returns(deployment):
+    deployment.memory_limit = "256MiB"  # The bin edges of two jobs do not fit.
+    job = deployment.generate_job("--files", 2, row_count=5000, feature_count=1000)
+    paths, holder_options = sorted(Path(job["input"]["paths"][0]).iterdir()), []
+    for index, path in enumerate(paths):
+        (directory := deployment.directory / f"disk{index}").mkdir()
+        shutil.copy(path, directory)
+        holder_options.append(("--data-directory", directory))
+    worker, holder = (deployment.start_worker(*options) for options in holder_options)
+    other_job = pin_files(worker, replace_input(job, paths=[f"local://{paths[0].name}"], expected_row_count=2500))
+    job = pin_files(worker, replace_input(job, paths=["local://"], expected_row_count=5000))
+    kill_worker(holder)
+    job_path = worker.submit_job(job, priority="high")
+    wait_until(lambda: worker.request_document(job_path)["state"] == "waiting")
+    time.sleep(1)  # Its next attempt ranks it as low.
+    other_paths = [worker.submit_job(other_job, parameters={"reuse_histograms": False}) for _ in range(30)]
+    deployment.start_worker(*holder_options[1])
+    worker.wait_for_result(job_path)
+    assert worker.request_document(other_paths[-5])["state"] not in FINAL_STATES
+
+
 @pytest.mark.parametrize("mount_point", ["absent", "empty", "old_files", "dangling_link", "empty_partition"])
 def test_job_waits_for_mount_that_all_workers_lack(deployment, tmp_path, mount_point):
     substitute = tmp_path / "substitute"
