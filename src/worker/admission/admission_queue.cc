@@ -147,8 +147,8 @@ void AdmissionQueue::evaluate_claims() {
 
   Usage usage = measure_other_usage();
   bool has_large_job = false;
-  std::array<uint32_t, 2> waiting_counts{};               // By is_small.
-  std::set<std::pair<bool, uint32_t>> served_priorities;  // With is_small.
+  std::array<uint32_t, 2> waiting_counts{};      // By is_small.
+  std::set<std::pair<bool, int>> served_levels;  // With is_small.
   for (Claim& claim : claims) {
     const wire::JobSummary& job = *claim.job;
     const auto estimate_demand = [&](JobRole role) { return budget_.estimate_demand(job, claim.worker_count, role); };
@@ -171,7 +171,9 @@ void AdmissionQueue::evaluate_claims() {
     }
     claim.predecessor_count = waiting_counts.at(claim.is_small ? 1 : 0);
     if (!claim.commitment) ++waiting_counts.at(claim.is_small ? 1 : 0);
-    const bool is_first = served_priorities.emplace(claim.is_small, job.priority()).second;
+    // A promoted job uses the turn of its own priority, and a demoted one waits among the jobs of its rank.
+    const int level = std::min(get_priority_level(static_cast<JobPriority>(job.priority())), get_rank_level(job));
+    const bool is_first = served_levels.emplace(claim.is_small, level).second;
     claim.is_starving = is_first && !is_served && job.rank().priority() != static_cast<uint32_t>(JobPriority::kHigh);
   }
   estimate_times();

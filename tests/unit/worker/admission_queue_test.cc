@@ -261,6 +261,17 @@ TEST_F(AdmissionQueueTest, PromotesOneStarvedJobForABoundedTime) {
   EXPECT_THAT(list_preempted_jobs(), ElementsAre("low1"));
 }
 
+TEST_F(AdmissionQueueTest, PromotesADemotedJobThatJobsOfItsOwnPriorityStarve) {
+  ASSERT_TRUE(submit_job("normal"));
+  summaries_["demoted"] = summarize_job({}, ++time_ms_);
+  summaries_["demoted"].mutable_rank()->set_priority(static_cast<uint32_t>(JobPriority::kLow));
+  ASSERT_FALSE(poll_job("demoted"));
+  advance_time(kTimeouts.get_starvation_timeout() - 1);
+  EXPECT_FALSE(get_ticket("demoted").get_status().is_entitled());
+  advance_time(2);
+  EXPECT_TRUE(get_ticket("demoted").get_status().is_entitled());
+}
+
 TEST_F(AdmissionQueueTest, KeepsTheRankBetweenPollsUntilTheyStop) {
   summaries_["first"] = summarize_job({}, ++time_ms_);
   ASSERT_TRUE(worker_.poll_job("first", summaries_["first"], wire::Poll::QUEUED));
