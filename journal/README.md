@@ -156,3 +156,4 @@ reviewers in these entries are model instances that did not write the code in qu
 - [One machine: a36056b against release 0.2.0 (26346e0)](release-comparison.md)
 - [What the fixes of release 0.5.0 cost](cost-of-release-0.5.0.md)
 - [First and later searches on real machines](many-searches-on-machines.md)
+- [Single-machine figures before the final 0.6.0](earlier-figures.md)

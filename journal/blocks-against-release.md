@@ -1,7 +1,7 @@
 # Blocks and the grid against release 0.5.0, on an idle machine
 
 **Problem.** Blocks, the counting order and the grid were each timed on a loaded machine, where runs varied by 2x. This is their first quiet
-comparison (5c66fbd6, 16 Zen 3 cores). docs/performance.md has the table.
+comparison (5c66fbd6, 16 Zen 3 cores). [Another entry](earlier-figures.md#against-release-050) has the table.
 
 - **A prepared search with a new filter is 3.5x faster.** It used 35 CPU seconds instead of 61.
 - **The first search gains nothing,** on Snappy or zstd. [First search](first-search.md) has its flat profile.

@@ -70,7 +70,7 @@ It waits a second for that renewal, but another worker that scans in this second
 
 ## On an idle machine
 
-[The manual](../docs/performance.md#replaced-workers-and-a-slow-store) has the first runs without other load, at 13ec9ef8. With a pass of 3 to 4 s,
+[Another entry](earlier-figures.md#replaced-workers-and-a-slow-store) has the first runs without other load, at 13ec9ef8. With a pass of 3 to 4 s,
 the medians were 1.66x for 5 replacements and 3.41x for 15, with one timeout, against targets of 1.6x and 3x. The simulator had predicted
 1.2x and 2.1x for a pass of 15 s. In the short pass, 15 replacements come about as often as a new worker prepares its rows, and
 every tile waits for that. Untried: let the survivors count the lost rows until the replacement is ready.
