@@ -12,3 +12,6 @@ monitor's next pass has unmapped the code. That race was not observed.
 
 **Result.** 15 further runs with 8 or 24 concurrent inventories peaked at 49 to 56 MiB, on idle and on overloaded cores.
 `test_concurrent_bzip2_inventories_of_objects_and_files_stay_within_smallest_memory_limit` guards the case, but no test fails without the change.
+
+**It did recur.** That test then failed once in a whole test run, at 67 MiB. An idle worker was below the level at which code pages are unmapped, so a burst began at 41 MiB.
+The headroom for unmapping is now 32 MiB instead of 16. In 48 runs each on overloaded cores, peaks fell from 49 to 56 MiB to 46 to 50. Neither series had an overrun, so that does not prove the race gone.

@@ -13,7 +13,8 @@ namespace {
 constexpr uint64_t kMaxHeadroomBytes = 48 * kMebibyte;
 // The kernel maps the neighbors of each used code page too, which can add up to 56 MiB. That fills the lowest limits.
 constexpr uint64_t kMaxLimitForCodeRelease = 128 * kMebibyte;
-constexpr uint64_t kCodeReleaseHeadroomBytes = 16 * kMebibyte;
+// Requests that reach an idle worker together can allocate 26 MiB before the next measurement.
+constexpr uint64_t kCodeReleaseHeadroomBytes = 32 * kMebibyte;
 
 // Returns the delay until the next call. Trimming locks one arena after the other, so it gets little of the time.
 std::chrono::milliseconds limit_resident_memory(Cache& cache, uint64_t memory_limit) {
