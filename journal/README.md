@@ -157,3 +157,4 @@ reviewers in these entries are model instances that did not write the code in qu
 - [What the fixes of release 0.5.0 cost](cost-of-release-0.5.0.md)
 - [First and later searches on real machines](many-searches-on-machines.md)
 - [Single-machine figures before the final 0.6.0](earlier-figures.md)
+- [Cluster figures of releases 0.3.0 to 0.5.0](earlier-cluster-figures.md)
