@@ -37,6 +37,12 @@ struct JobInput {
   // Returns whether that release did not compare files with their partition directories, pages with their offset
   // index, or a cited inventory with its job.
   [[nodiscard]] bool is_unchecked_replay() const { return is_replay && reader_version <= kReaderVersionOfRelease04; }
+
+  // Returns whether the job repeats one that release 0.6.0 or an earlier one accepted, so that no later refusal
+  // applies.
+  [[nodiscard]] bool is_replay_before_release_07() const {
+    return is_replay && reader_version <= kReaderVersionOfRelease06;
+  }
 };
 
 // A validated job. input.filter is in settings.filter.

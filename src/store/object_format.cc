@@ -9,7 +9,7 @@
 namespace exactsplit {
 namespace {
 
-constexpr uint32_t kLatestFormatVersion = 3;
+constexpr uint32_t kLatestFormatVersion = 4;
 constexpr size_t kMaxSegmentSize = 200;
 
 bool is_key_character(char character) {

@@ -55,7 +55,7 @@ def test_new_record_names_its_default_reader_version(tmp_path):
     with Deployment(tmp_path) as deployment:
         deployment.start_worker().run_job(deployment.generate_job())
         (record_path,) = deployment.store.glob("records/*")
-        assert json.loads(record_path.read_text().splitlines()[1])["default_reader_version"] == 5
+        assert json.loads(record_path.read_text().splitlines()[1])["default_reader_version"] == 6
 
 
 @pytest.mark.parametrize("reader_version", [3, 4])

@@ -202,7 +202,7 @@ def widen_edge(edge: float) -> float:
 class CellReader:
     format_version: int
     missing_values: dict[str, list[str]]  # By column name, with "*" expanded.
-    reader_version: int = 5
+    reader_version: int = 6
     types: dict[str, Any] = field(default_factory=dict)
 
     def read_numbers(self, tables: list[pa.Table], name: str) -> np.ndarray:

@@ -99,7 +99,7 @@ def normalize_settings(job: Document, format_version: int) -> Document:
         name: sorted({format_class(value) for value in values})
         for name, values in job.get("missing_values", {}).items()
     }
-    reader_version = job["input"].get("reader_version", 5)
+    reader_version = job["input"].get("reader_version", 6)
     conditions = [normalize_condition(condition, reader_version) for condition in job["input"].get("filter", [])]
     optional_settings = {"missing_values": missing_values, "filter": conditions, "types": job.get("types")}
     return {key: value for key, value in optional_settings.items() if value} | {
@@ -168,7 +168,7 @@ def compute_policy(
     if input_row_count != expected_row_count:
         raise dataset.InputError(f"input has {input_row_count} rows; expected_row_count is {expected_row_count}")
     reader = create_reader(settings, format_version, names)
-    reader.reader_version = job["input"].get("reader_version", 5)
+    reader.reader_version = job["input"].get("reader_version", 6)
     tables = filter_tables(job["input"].get("filter", []), tables, reader, reader.reader_version)
     tables = dataset.select_complete_tables(tables, input_names, reader.reader_version)
     manifest_tables = dataset.read_tables(manifest_paths, names, optional_names) if manifest_paths else tables

@@ -182,7 +182,8 @@ void InventoryService::store_inventory(const Inventory& inventory) {
 
 Bytes InventoryService::put_inventory(const Inventory& inventory) {
   // An earlier release refuses a job whose inventory has a later format, but waits if the object has a later version.
-  const uint32_t object_version = inventory.reader_version > kReaderVersionOfRelease05   ? 3
+  const uint32_t object_version = inventory.reader_version > kReaderVersionOfRelease06   ? 4
+                                  : inventory.reader_version > kReaderVersionOfRelease05 ? 3
                                   : inventory.reader_version > kReaderVersionOfRelease04 ? 2
                                                                                          : 1;
   return put_moved_content(store_, get_inventory_key(inventory.digest), encode_inventory(inventory), object_version);

@@ -61,7 +61,7 @@ TEST(TableInventoryTest, HasPermanentEncoding) {
   EXPECT_EQ(bytes,
             R"({"files":[{"constants":[[0,null],[1,true],[2,{"integer":"-9223372036854775808"}],[3,{"float":"0.1"}],)"
             R"([4,"text"],[5,{"base64":"/w=="}]],"deleted_rows":"AQI=","row_count":3,"size_bytes":0,"uri":"/t/a",)"
-            R"("version":"v"}],"format":5,"row_count":3,"selection":{"paths":["/t"]},"table":{"columns":[{"default":)"
+            R"("version":"v"}],"format":6,"row_count":3,"selection":{"paths":["/t"]},"table":{"columns":[{"default":)"
             R"({"integer":"-1"},"field_id":7,"name":"day","stored_names":["old"],"type":"date"}],"format":"iceberg",)"
             R"("snapshot":{"id":"-5"}}})");
   const Inventory decoded = decode_inventory(bytes);

@@ -72,17 +72,17 @@ TEST_F(DirectoryStoreTest, DetectsEveryCorruptByteAndTruncation) {
 
 TEST_F(DirectoryStoreTest, ReadsFormatVersionsUpTo3AndRefusesVersion4) {
   replace_file(root_ + "/old", "exactsplit-object 1 2d06800538d394c2\n");
-  store_->put_encoded_object("current", encode_object("content", 3), PutMode::kIfAbsent);
+  store_->put_encoded_object("current", encode_object("content", 4), PutMode::kIfAbsent);
   store_->put_encoded_object("previous", encode_object("previous", 2), PutMode::kIfAbsent);
-  store_->put_encoded_object("new", encode_object("", 4), PutMode::kIfAbsent);
+  store_->put_encoded_object("new", encode_object("", 5), PutMode::kIfAbsent);
   EXPECT_EQ(store_->get("old"), "");
   EXPECT_EQ(store_->get("previous"), "previous");
   EXPECT_EQ(store_->get("current"), "content");
-  EXPECT_THAT([&] { return store_->get("new"); }, throws_error(ErrorKind::kRefused, "format_version=4"));
+  EXPECT_THAT([&] { return store_->get("new"); }, throws_error(ErrorKind::kRefused, "format_version=5"));
 }
 
 TEST_F(DirectoryStoreTest, ReportsEveryFlippedBitAsCorruption) {
-  for (const uint32_t format_version : {1, 2, 3}) {
+  for (const uint32_t format_version : {1, 2, 3, 4}) {
     const Bytes object = encode_object("content", format_version);
     for (size_t bit = 0; bit < 8 * object.size(); ++bit) {
       Bytes corrupt = object;
@@ -93,14 +93,14 @@ TEST_F(DirectoryStoreTest, ReportsEveryFlippedBitAsCorruption) {
 }
 
 TEST_F(DirectoryStoreTest, ReportsCorruptVersionWithAnyOtherCorruptByteAsCorruption) {
-  for (const uint32_t format_version : {1, 2, 3}) {
-    // With a payload of at most 8 bytes, one changed byte can cancel the seed, which gives a valid object of version 4.
+  for (const uint32_t format_version : {1, 2, 3, 4}) {
+    // With a payload of at most 8 bytes, one changed byte can cancel the seed, which gives a valid object of version 5.
     const Bytes object = encode_object("content of more than 8 bytes", format_version);
     for (size_t index = 0; index < object.size(); ++index) {
       for (int value = 0; value < 256; ++value) {
         Bytes corrupt = object;
         corrupt[index] = static_cast<char>(value);
-        corrupt[object.find(' ') + 1] = '4';
+        corrupt[object.find(' ') + 1] = '5';
         ASSERT_THAT([&] { return decode_object("key", corrupt); }, throws_error(ErrorKind::kInternal, "key"))
             << corrupt;
       }
