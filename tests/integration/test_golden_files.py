@@ -21,6 +21,12 @@ def test_golden_bundle_verifies_in_empty_store(tmp_path, name):
     assert process.stdout.startswith("verified")
 
 
+@pytest.mark.parametrize("name", ["amounts", "small_weights", "budget", "subjects"])
+def test_golden_bundle_with_weighted_sums_verifies_in_empty_store(tmp_path, name):
+    options = ["--input", GOLDEN_DIRECTORY / "logged_offers.parquet", "--store", tmp_path, "--workers", 2]
+    assert "the same 4000 rows" in run_command("verify", GOLDEN_DIRECTORY / f"{name}_0.6.0.bundle", *options).stdout
+
+
 def write_version_1_layout(directory):
     """Spreads offers.csv over directories that only reader version 1 accepts, and returns the input paths."""
     header, *rows = (GOLDEN_DIRECTORY / "offers.csv").read_bytes().splitlines(keepends=True)

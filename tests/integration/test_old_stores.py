@@ -32,7 +32,7 @@ def restore_store(deployment, release):
 
 
 @pytest.mark.parametrize(("has_index", "has_early_gc"), [(True, False), (False, False), (True, True), (False, True)])
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.4.1", "0.5.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.4.1", "0.5.0", "0.6.0"])
 def test_unfinished_jobs_of_earlier_release_finish_with_its_result(tmp_path, release, has_index, has_early_gc):
     with Deployment(tmp_path) as deployment:
         store = restore_store(deployment, release)
