@@ -194,10 +194,16 @@ HWY_INLINE bool increment_counter(Counter& counter) {
   bool is_zero = false;
   bool is_negative = false;
 #if HWY_ARCH_X86_64 && !HWY_IS_SANITIZER
-  if constexpr (std::is_signed_v<Counter>) {
-    asm("add%z0 $1, %0" : "+m"(counter), "=@ccs"(is_negative));
+  if constexpr (sizeof(Counter) == 4) {
+    asm("addl $1, %0" : "+m"(counter));
+  } else if constexpr (sizeof(Counter) == 2) {
+    asm("addw $1, %0" : "+m"(counter));
+  } else if constexpr (std::is_signed_v<Counter>) {
+    static_assert(sizeof(Counter) == 1);
+    asm("addb $1, %0" : "+m"(counter), "=@ccs"(is_negative));
   } else {
-    asm("add%z0 $1, %0" : "+m"(counter), "=@ccz"(is_zero));
+    static_assert(sizeof(Counter) == 1);
+    asm("addb $1, %0" : "+m"(counter), "=@ccz"(is_zero));
   }
 #else
   counter = static_cast<Counter>(counter + 1);

@@ -119,7 +119,7 @@ class QiniCurves::CurveBuilder {
 };
 
 QiniCurves::QiniCurves(const Policy& policy, const Settings& settings)
-    : policy_(policy), settings_(settings), pool_indices_(policy.nodes.size()), cell_count_(policy.nodes.size()) {
+    : settings_(settings), pool_indices_(policy.nodes.size()), cell_count_(policy.nodes.size()) {
   std::map<std::pair<std::optional<std::string>, uint32_t>, uint32_t> pools;
   for (uint32_t index = 0; index < policy.nodes.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];

@@ -47,7 +47,6 @@ class QiniCurves {
   [[nodiscard]] nlohmann::json describe_score(const RankedScore& score, const Counters& counters,
                                               uint64_t total_size) const;
 
-  const Policy& policy_;
   const Settings& settings_;
   std::vector<RankedLeaf> leaves_;      // By descending uplift.
   std::vector<uint32_t> pool_indices_;  // By node index. A pool has the leaves of one stratum with one offer.
