@@ -33,6 +33,8 @@ struct JobInput {
   bool names_reader_version = false;
   // The job repeats an accepted one, so the checks that later releases or a table's later commits added are off.
   bool is_replay = false;
+  // Only in a replay: the stored names of an Iceberg table's columns, which replace the table's name mapping.
+  std::map<std::string, std::vector<std::string>> name_mapping;
 
   // Returns whether that release did not compare files with their partition directories, pages with their offset
   // index, or a cited inventory with its job.

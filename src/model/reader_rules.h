@@ -112,5 +112,14 @@ inline constexpr ReaderRule kPartitionPruning{5};
 // The inventory records the column order of all Parquet and synthetic input.
 inline constexpr ReaderRule kColumnOrderOfAllFiles{5};
 
+// A column that an imported Iceberg file stores precedes the file's partition value.
+inline constexpr ReaderRule kImportedStoredColumns{6};
+// A name that Iceberg's name mapping has moved to a later field keeps its field in an earlier schema.
+inline constexpr ReaderRule kEarlierNameMapping{6};
+// A Delta commit's time is the one that it records, instead of its file's modification time.
+inline constexpr ReaderRule kRecordedCommitTimes{6};
+// A directory with Iceberg's data files is refused without its metadata, and so are named files of unreadable tables.
+inline constexpr ReaderRule kTableFileChecks{6};
+
 }  // namespace reader_rules
 }  // namespace exactsplit
