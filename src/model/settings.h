@@ -23,7 +23,7 @@ inline constexpr uint32_t kMaxRunnerUpCount = 16;
 inline constexpr uint32_t kMaxStratumCount = 256;
 inline constexpr uint32_t kMaxInValueCount = 1000;
 inline constexpr uint32_t kMaxDesignEffect = 10'000'000;
-inline constexpr uint32_t kLatestResultFormat = 2;
+inline constexpr uint32_t kLatestResultFormat = 3;
 
 enum class Criterion { kEuclidean, kChiSquared, kKl, kPayoff, kGini, kDeltaDeltaP, kInteraction, kAuto };
 enum class Selection { kAtOrBelow, kAbove };
@@ -98,6 +98,8 @@ struct CutoffSettings {
   Rational max_positive_rate = 1;
   Rational min_z_score = 0;  // 0 in format 1, like rate_z_score.
   Rational rate_z_score = 0;
+
+  [[nodiscard]] bool bounds_fraction() const { return min_selected_fraction > 0 || max_selected_fraction < 1; }
 };
 
 // From this magnitude on, several integers share one float64.
@@ -143,6 +145,8 @@ struct SumSettings {
   std::optional<std::string> weight_column;
   std::optional<std::string> propensity_column;
   Rational variance_prior = 0;  // The root's `a`. It is no key of a job: only the settings of a Stratum have it.
+  // The job replays one of release 0.6.0, which passed that release's checks of weights and propensities.
+  bool has_passed_checks = false;
 };
 
 enum class LimitKind { kShare, kCost, kRate };
@@ -165,7 +169,7 @@ struct ConstraintSettings {
 
 // The part of a job that the policy repeats, with defaults filled in.
 struct Settings {
-  uint32_t format = 1;  // The result format.
+  uint32_t format = 1;  // The result format. It is 3 only if a rule of that format applies to the job.
   LabelSettings label;
   TreatmentSettings treatment;
   // [treatment][label]. With sums, a row's payoff is linear in y, and these are its values at y = 0 and y = 1.
@@ -195,6 +199,10 @@ struct Settings {
   [[nodiscard]] bool has_outcome() const { return sums && sums->resolution; }
   // Returns whether rows have other weights than 1.
   [[nodiscard]] bool has_weights() const { return sums && (sums->weight_column || sums->propensity_column); }
+  // Returns whether the fraction of `cutoff` is a ratio of sums of the sampling weight k, which differs from w.
+  [[nodiscard]] bool needs_sampling_weights(const CutoffSettings& cutoff) const {
+    return format >= 3 && sums && sums->weight_column && sums->propensity_column && cutoff.bounds_fraction();
+  }
   // Returns those of the outcome, weight and propensity columns that the job has.
   [[nodiscard]] std::vector<std::string> list_summed_columns() const;
   [[nodiscard]] uint32_t get_treatment_count() const { return static_cast<uint32_t>(treatment.values.size()); }

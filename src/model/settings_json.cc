@@ -139,6 +139,8 @@ Settings parse_job_settings(const JsonField& job) {
     settings.filter = parse_filter(*field, settings);
   if (const auto field = job.find_member("missing_values")) read_missing_values(*field, settings);
   check_sum_settings(job, settings);
+  // A policy names the least format whose rules give it.
+  if (settings.format == 3) settings.format = 2;
   return settings;
 }
 

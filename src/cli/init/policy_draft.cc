@@ -63,9 +63,9 @@ Json draft_job_from_policy(const PolicyDraftOptions& options, const InputOptions
   std::ignore = parse_job(job);
   job.erase("max_bins");
   job["manifest"] = outcome.manifest_digest;
+  job["format"] = kLatestResultFormat;
   if (policy.settings.format < 2) {
     fmt::println(stderr, "warning: fixed splits need format 2, whose treatments and cutoffs need more evidence");
-    job["format"] = 2;
     job["tree"] = convert_settings_to_json(policy.settings).at("tree");  // Format 2 has other defaults.
   }
   fmt::println(stderr, "fixed {} of the policy's {} nodes", fixed_nodes.size(), policy.nodes.size());

@@ -45,6 +45,9 @@ JobRecord parse_submission(ByteView body) {
   submission.check_keys({"job", "kind", "parameters", "priority", "request_id", "worker_count"});
   JobRecord record{.kind = "train"};
   set_job_document(submission.get_member("job").get_json(), kLatestResultFormat, record);
+  // Records name the format of the result, so that earlier releases can read those that need no later one.
+  if (record.job_document.at("format") == kLatestResultFormat)
+    record.job_document["format"] = parse_job(record.job_document).settings.format;
   if (const auto kind = submission.find_member("kind")) record.kind = kind->get_string();
   if (const auto parameters = submission.find_member("parameters")) {
     if (!parameters->get_json().is_object()) parameters->throw_unexpected("an object");

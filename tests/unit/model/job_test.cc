@@ -74,7 +74,7 @@ TEST(JobTest, ReadsPayoffsExactly) {
 TEST(JobTest, NamesJsonPathOfInvalidSetting) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {R"({"trees": {}})", "$.trees"},
-      {R"({"format": 3})", "$.format"},
+      {R"({"format": 4})", "$.format"},
       {R"({"missing_values": {}})", "$.missing_values"},
       {R"({"tree": {"criterion": "auto"}})", "$.tree.criterion"},
       {R"({"tree": {"criterion": "interaction"}})", "$.tree.criterion"},

@@ -67,7 +67,7 @@ TEST(PolicyTest, RoundTripsFormat2) {
 
 TEST(PolicyTest, RejectsInconsistentDocument) {
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {R"({"op": "replace", "path": "/format", "value": 3})", "$.format"},
+      {R"({"op": "replace", "path": "/format", "value": 4})", "$.format"},
       {R"({"op": "remove", "path": "/nodes/4"})", "node 7 is missing"},
       {R"({"op": "replace", "path": "/nodes/3/id", "value": 4})", "$.nodes[3].id"},
       {R"({"op": "replace", "path": "/nodes/2/split", "value": null})", "$.nodes[3]"},
