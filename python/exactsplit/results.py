@@ -32,7 +32,8 @@ CUTOFF_TYPES = (
     | dict.fromkeys(["threshold", "value"], "float64")
     | COUNT_TYPES
 )
-ALLOCATION_TYPES = {"node": "int64", "treatment": "string", "threshold": "float64", "value": "float64"} | COUNT_TYPES
+SELECTION_TYPES = {"node": "int64", "treatment": "string", "threshold": "float64"}
+ALLOCATION_TYPES = SELECTION_TYPES | {"value": "float64"} | COUNT_TYPES
 LIMIT_TYPES = {"constraint": "string"} | dict.fromkeys(["maximum", "usage", "slack", "shadow_price"], "float64")
 LEAF_TYPES = {"leaf": "int64", "treatment": "string", "is_assigned": "bool"} | COUNT_TYPES
 INTERVAL_TYPES = dict.fromkeys(["estimate", "lower", "upper"], "float64")
@@ -167,7 +168,7 @@ class Evaluation:
     @cached_property
     def leaves(self) -> pd.DataFrame:
         """As Policy.leaves, and the difference of the mean payoffs as `payoff_uplift`. Both have 95% intervals."""
-        leaves = self.document["leaves"]
+        leaves = [leaf | {"treatment": leaf.get("allocation", leaf)["treatment"]} for leaf in self.document["leaves"]]
         table = _create_leaf_table(leaves, self.document["treatments"])
         if "roles" in self.document:
             values = (value or {} for leaf in leaves for value in leaf["values"])
@@ -179,6 +180,16 @@ class Evaluation:
             uplifts.columns = [name, f"{name}_lower", f"{name}_upper"]
             table = table.join(uplifts)
         return table
+
+    @cached_property
+    def allocation(self) -> pd.DataFrame:
+        """One row for each leaf under constraints: its selected rows, and their uplift with its 95% interval."""
+        rows = (
+            leaf | selection | {"node": leaf["id"]} | _sum_counts(selection["counts"]) | (selection["uplift"] or {})
+            for leaf in self.document["leaves"]
+            if (selection := leaf.get("allocation"))
+        )
+        return _create_table(rows, SELECTION_TYPES | COUNT_TYPES | INTERVAL_TYPES)
 
     @cached_property
     def cutoffs(self) -> pd.DataFrame:

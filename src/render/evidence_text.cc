@@ -18,7 +18,10 @@ namespace {
 
 std::string format_z_score(const Policy& policy, const PolicyNode& node, std::array<uint32_t, 2> treatments) {
   const CountSpan counts = node.counts;
-  Settings settings{.format = policy.settings.format, .payoffs = policy.settings.payoffs, .sums = policy.settings.sums};
+  Settings settings{.format = policy.settings.format,
+                    .treatment = policy.settings.treatment,
+                    .payoffs = policy.settings.payoffs,
+                    .sums = policy.settings.sums};
   if (settings.sums)
     settings.sums->variance_prior = compute_variance_prior(settings, policy.find_node(1, node.stratum)->get_totals());
   const auto [challenger, incumbent] = treatments;

@@ -83,7 +83,7 @@ const PolicyNode* find_parent(const Policy& policy, const PolicyNode& node) {
   return policy.find_node(node.id / 2, node.stratum);
 }
 
-std::string describe_rule(const Policy& policy, const PolicyNode& node) {
+std::string describe_rule(const Policy& policy, const PolicyNode& node, const std::string& last_condition) {
   std::vector<Branch> branches;
   for (const PolicyNode* child = &node; const PolicyNode* parent = find_parent(policy, *child); child = parent) {
     const Branch branch{&parent->split.value(), child->id % 2 == 0};
@@ -91,12 +91,13 @@ std::string describe_rule(const Policy& policy, const PolicyNode& node) {
     if (std::ranges::none_of(branches, implies_branch)) branches.push_back(branch);
   }
   std::string text = node.stratum ? describe_stratum(policy.settings, node.stratum) : "";
-  const bool is_conjunction = node.stratum || branches.size() > 1;
+  const bool is_conjunction = node.stratum || branches.size() > 1 || !last_condition.empty();
   for (const auto& [split, is_left] : std::views::reverse(branches)) {
     const std::string condition = describe_branch(*split, is_left);
     if (!text.empty()) text += " and ";
     text += is_conjunction && condition.ends_with(kMissingSuffix) ? "(" + condition + ")" : condition;
   }
+  if (!last_condition.empty()) text += (text.empty() ? "" : " and ") + last_condition;
   return text.empty() ? "all rows" : text;
 }
 

@@ -38,8 +38,8 @@ std::string describe_stratum(const Settings& settings, const std::optional<std::
 const PolicyNode* find_parent(const Policy& policy, const PolicyNode& node);
 
 // Returns the conjunction of the stratum and the conditions from the root to `node`, without those that a later one
-// implies, or `all rows`.
-std::string describe_rule(const Policy& policy, const PolicyNode& node);
+// implies, or `all rows`. `last_condition`, which has no disjunction, ends it.
+std::string describe_rule(const Policy& policy, const PolicyNode& node, const std::string& last_condition = "");
 
 // Returns the rows that `cutoff` selects: `score > 0.25`, `score is not missing`, `no rows (infeasible)`.
 std::string describe_selection(const CutoffSettings& settings, const PolicyCutoff& cutoff);

@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "scoring/class_counts.h"
+#include "scoring/policy/training_rows.h"
 
 namespace exactsplit {
 namespace {
@@ -53,6 +53,7 @@ std::string format_sql_category_check(const SqlDialect& dialect, const Policy& p
   std::map<std::pair<std::string, std::string>, size_t> category_indices;
   std::vector<std::string> cell_counts;
   std::vector<std::string> splits;
+  const TrainingRowCounter counter(policy);
   for (const PolicyNode& node : policy.nodes) {
     if (!node.split || !node.split->category) continue;
     const std::string& feature = node.split->feature;
@@ -60,11 +61,11 @@ std::string format_sql_category_check(const SqlDialect& dialect, const Policy& p
     if (is_new) cell_counts.push_back(fmt::format("count({})", get_text_column(feature)));
     const auto category_index =
         category_indices.emplace(std::pair(feature, *node.split->category), category_indices.size()).first;
+    const auto [left_count, row_count] = counter.count_split_rows(node);
     splits.push_back(fmt::format(
         "({}, {}, {}, {}, {}, {}, {}::{}, {}::{})", dialect.format_text(node.stratum.value_or("")), node.id,
         feature_index->second, category_index->second, dialect.format_text(feature),
-        dialect.format_text(*node.split->category), count_rows(policy.find_node(2 * node.id, node.stratum)->counts),
-        syntax.number_type, count_rows(node.counts), syntax.number_type));
+        dialect.format_text(*node.split->category), left_count, syntax.number_type, row_count, syntax.number_type));
   }
   if (splits.empty()) return "";
   const std::string cell_count =

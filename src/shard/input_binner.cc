@@ -52,7 +52,7 @@ void check_interval_spellings(const ManifestColumn& column, TypeKind type, const
   for (size_t index = 0; index < batch.codes.size(); ++index) {
     const auto entry = categories_by_code.find(batch.codes[index]);
     if (entry == categories_by_code.end() || (is_ignored && is_ignored(first_offset + index))) continue;
-    throw_refused(
+    throw_invalid_input(
         "cannot bin column {}: it has the value {}, but the manifest spells that {} {}; spell the values as the "
         "manifest does, or freeze it again",
         quote_text(column.name), quote_excerpt(batch.texts[entry->first]),

@@ -135,8 +135,7 @@ def test_intervals_of_copied_rows_equal_those_of_single_rows(cluster, tmp_path, 
         intervals += [evaluation["cutoff_values"][0]["policy"], comparison["value_difference"]]
         return [interval["upper"] - interval["lower"] for interval in intervals]
 
-    # With an outcome, the variance of two added rows does not grow with the copies.
-    expected_widths = pytest.approx(list_intervals(single_path), rel=0.05 if has_sums else 1e-9)
+    expected_widths = pytest.approx(list_intervals(single_path), rel=1e-9)
     assert list_intervals(copies_path, "--subject", "customer") == expected_widths
     # The checks that passed with subjects are kept, but not for this job.
     assert "pass --subject" in run_command("evaluate", policy_path, copies_path, *cluster.arguments, exit_code=2).stderr

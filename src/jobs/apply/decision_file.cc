@@ -137,7 +137,7 @@ std::string describe_allocation_reason(const Policy& policy, size_t node_index, 
   const std::string condition = result == ScoreResult::kMissing
                                     ? format_name(policy.settings.constraints->score.value()) + " is missing"
                                     : describe_threshold(policy.settings, *threshold, result == ScoreResult::kSelected);
-  return node.id == 1 && !node.stratum ? condition : describe_rule(policy, node) + " and " + condition;
+  return describe_rule(policy, node, condition);
 }
 
 // Adds the treatments and reasons of a policy with constraints. Returns the selected rows of each node.

@@ -12,6 +12,7 @@
 #include "render/monitoring_text.h"
 #include "render/rule_text.h"
 #include "render/sql_category_check.h"
+#include "scoring/policy/training_rows.h"
 
 namespace exactsplit {
 namespace {
@@ -129,10 +130,8 @@ void check_category_matches(const Policy& policy, const DecisionCounts& counts,
     if (matched_categories.contains({node.split->feature, *node.split->category})) continue;
     const size_t left_index = get_left_index(policy, node);
     const SplitCounts batch{row_counts[left_index], row_counts[index]};
-    const SplitCounts training{
-        static_cast<double>(
-            count_rows(counter.count_training_rows(policy.nodes[left_index].get_totals(), node.stratum))),
-        static_cast<double>(count_rows(counter.count_training_rows(node.get_totals(), node.stratum)))};
+    const auto [left_count, row_count] = counter.count_split_rows(node);
+    const SplitCounts training{static_cast<double>(left_count), static_cast<double>(row_count)};
     // The left child of a rare category may consist mostly of missing cells, and then changes little.
     if (2 * batch.left_count * training.row_count >= training.left_count * batch.row_count) continue;
     if (bound_probability(batch, training) * split_indices.size() > kMaxFalseRefusalProbability) continue;

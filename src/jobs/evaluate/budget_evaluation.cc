@@ -12,6 +12,7 @@
 #include "jobs/policy/decision_monitoring.h"
 #include "model/constraint_settings.h"
 #include "scoring/budget/allocation.h"
+#include "scoring/policy/training_rows.h"
 #include "scoring/sum_estimates.h"
 
 namespace exactsplit {
@@ -109,6 +110,7 @@ void BudgetEvaluation::set_counters(const Counters& counters) {
                     {group_counts.begin(), group_counts.end()},
                     settings_.sums ? std::move(moments[index]) : convert_counts_to_moments(group_counts)});
   }
+  for (const AssignedRows& group : groups_) accumulate_moments(group.moments, total_);
   if (settings_.sums && settings_.sums->propensity_column) check_decision_support();
 }
 
@@ -153,8 +155,9 @@ void BudgetEvaluation::check_balance() const {
   }
 }
 
-Json BudgetEvaluation::describe_values(const Settings& settings, std::span<const AssignedRows> groups) const {
-  return settings.sums ? describe_moment_values(policy_, settings, groups)
+Json BudgetEvaluation::describe_values(const Settings& settings, std::span<const AssignedRows> groups,
+                                       const GroupMoments& total) const {
+  return settings.sums ? describe_moment_values(policy_, settings, groups, total)
                        : describe_count_values(policy_, settings, groups);
 }
 
@@ -166,7 +169,8 @@ Json BudgetEvaluation::describe_leaf(size_t node_index) const {
           {"threshold", allocation.threshold ? Json(format_number(*allocation.threshold)) : Json()},
           {"row_count", row_count},
           {"counts", convert_counts_to_pairs(selection.counts)},
-          {"uplift", row_count == 0 ? Json() : describe_values(settings_, {&selection, 1}).at("policy_minus_control")}};
+          {"uplift",
+           row_count == 0 ? Json() : describe_values(settings_, {&selection, 1}, total_).at("policy_minus_control")}};
 }
 
 std::optional<Rational> BudgetEvaluation::estimate_event_rate(Json& limit) const {
@@ -201,7 +205,7 @@ std::optional<Rational> BudgetEvaluation::estimate_event_rate(Json& limit) const
                          subtract_estimates(estimator.estimate_assignment(selection_controls),
                                             estimator.estimate_assignment(selection_treatments)));
   if (!estimate) {  // A leaf or a selection lacks a treatment, which is impossible in the training rows.
-    interval = describe_values(settings, event_groups_).at("policy");
+    interval = describe_values(settings, event_groups_, total).at("policy");
     if (interval.is_null()) return std::nullopt;
     return Rational(interval.at("estimate").get<double>());
   }
@@ -221,7 +225,7 @@ void BudgetEvaluation::add_stability(Json& evaluation) const {
   // The rows that the group would have among `row_count` rows of the population.
   const auto count_population_rows = [&](const AssignedRows& group) -> uint64_t {
     if (row_count == 0) return 0;
-    return mpz_class(compute_size(settings_, group.moments) * row_count / total_size + Rational(1, 2)).get_ui();
+    return round_row_count(compute_size(settings_, group.moments) * row_count / total_size);
   };
   AllocationCounts counts;
   for (size_t index = 0; index < groups_.size(); index += 2)
@@ -255,7 +259,8 @@ void BudgetEvaluation::add_limits(Json& evaluation) const {
 }
 
 void BudgetEvaluation::extend_evaluation(Json& evaluation) const {
-  evaluation["unconstrained_value"] = std::exchange(evaluation.at("value"), describe_values(settings_, groups_));
+  evaluation["unconstrained_value"] =
+      std::exchange(evaluation.at("value"), describe_values(settings_, groups_, total_));
   for (size_t node_index = 0, leaf_index = 0; node_index < policy_.nodes.size(); ++node_index) {
     if (!policy_.nodes[node_index].split)
       evaluation.at("leaves").at(leaf_index++)["allocation"] = describe_leaf(node_index);

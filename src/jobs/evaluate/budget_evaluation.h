@@ -30,7 +30,8 @@ class BudgetEvaluation {
  private:
   [[nodiscard]] size_t get_group_count() const { return 2 * policy_.nodes.size(); }
   [[nodiscard]] size_t get_counter_count() const;
-  [[nodiscard]] nlohmann::json describe_values(const Settings& settings, std::span<const AssignedRows> groups) const;
+  [[nodiscard]] nlohmann::json describe_values(const Settings& settings, std::span<const AssignedRows> groups,
+                                               const GroupMoments& total) const;
   [[nodiscard]] nlohmann::json describe_leaf(size_t node_index) const;
   void check_decision_support() const;
   // Sets limit["interval"], and returns the estimate, if there is one.
@@ -43,6 +44,7 @@ class BudgetEvaluation {
   std::optional<std::string> rate_column_;
   // For each of policy.nodes: the rows that get the control, and those that get another treatment.
   std::vector<AssignedRows> groups_;
+  GroupMoments total_;                      // Of groups_.
   std::vector<AssignedRows> event_groups_;  // The same, with the rate column in place of the label or the amount.
 };
 

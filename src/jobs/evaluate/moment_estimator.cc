@@ -145,11 +145,12 @@ nlohmann::json MomentEstimator::describe_interval(const OptionalEstimate& estima
     sums_by_slope[{cell.second, kWeightIndex, weighted[1]}] += moments.weighted;
     sums_by_slope[{cell.second, kSamplingWeightIndex, sampled[1]}] += moments.sampled;
   }
+  // An added subject has as many rows as the design effect says.
+  const double design_effect = settings_.treatment.design_effect.get_d();
   for (const auto& [key, sums] : sums_by_slope) {
     const double row_effect = std::get<double>(key) * divide_sums(sums.squared_weight, sums.weight);
-    variance += kAddedRowCount * typical_squared_amount_ * row_effect * row_effect;
+    variance += kAddedRowCount * design_effect * typical_squared_amount_ * row_effect * row_effect;
   }
-  const double design_effect = settings_.treatment.design_effect.get_d();
   const double margin = compute_simultaneous_quantile(candidate_count) * std::sqrt(design_effect * variance);
   nlohmann::json interval = {
       {"estimate", estimate->value}, {"lower", estimate->value - margin}, {"upper", estimate->value + margin}};

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -117,10 +116,9 @@ class MomentEvaluator {
     return weights;
   }
 
-  // Returns the rows that `group` would have among as many rows of the population as the job has, as one class.
-  [[nodiscard]] ClassCounts count_population_rows(const GroupMoments& group) const {
-    const Rational share = divide_weights(sum_sampling_weights(group), sum_sampling_weights(total_));
-    return {mpz_class(share * row_count_ + Rational(1, 2)).get_ui()};
+  // Returns the rows that `group` would have among as many rows of the population as the job has.
+  [[nodiscard]] Rational compute_population_rows(const GroupMoments& group) const {
+    return divide_weights(sum_sampling_weights(group), sum_sampling_weights(total_)) * row_count_;
   }
 
   [[nodiscard]] Json describe_leaf(const PolicyNode& node, CountSpan counts, const GroupMoments& group) const {
@@ -171,13 +169,10 @@ Totals convert_to_totals(const GroupMoments& group) {
   return totals;
 }
 
-Json describe_moment_values(const Policy& policy, const Settings& settings, std::span<const AssignedRows> groups) {
+Json describe_moment_values(const Policy& policy, const Settings& settings, std::span<const AssignedRows> groups,
+                            const GroupMoments& total) {
   Assignment assignment(policy);
-  GroupMoments total;
-  for (const AssignedRows& group : groups) {
-    assignment.add_group(group.leaf->stratum, group.treatment, group.moments);
-    accumulate_moments(group.moments, total);
-  }
+  for (const AssignedRows& group : groups) assignment.add_group(group.leaf->stratum, group.treatment, group.moments);
   return assignment.describe_values(settings, total);
 }
 
@@ -259,18 +254,18 @@ Json build_moment_evaluation(const Policy& policy, const Settings& settings, con
     if (row_count != expected)
       throw_internal("cannot sum group {}: row_count={}, expected {}", index, row_count, expected);
   }
-  const auto convert_groups = [&](const auto& convert_group) {
-    std::vector<ClassCounts> leaves;
-    std::vector<ClassCounts> selections;
-    for (const GroupMoments& group : groups)
-      (leaves.size() < node_count ? leaves : selections).push_back(std::invoke(convert_group, evaluator, group));
-    return DecisionCounts(policy, router, std::move(leaves), std::move(selections));
-  };
+  std::vector<ClassCounts> leaf_weights;
+  std::vector<ClassCounts> selection_weights;
+  std::vector<Rational> sizes;
+  for (const GroupMoments& group : groups) {
+    (sizes.size() < node_count ? leaf_weights : selection_weights).push_back(evaluator.sum_label_weights(group));
+    sizes.push_back(evaluator.compute_population_rows(group));
+  }
   // Constraints need exact ratios, and the noise of a stability index needs the number of rows.
-  const DecisionCounts weights = convert_groups(&MomentEvaluator::sum_label_weights);
+  const DecisionCounts weights(policy, router, std::move(leaf_weights), std::move(selection_weights));
   Json evaluation = monitor_decisions(policy, router, weights);
   evaluation["stability"] =
-      monitor_decisions(policy, router, convert_groups(&MomentEvaluator::count_population_rows)).at("stability");
+      monitor_decisions(policy, router, round_decision_sizes(policy, router, sizes)).at("stability");
   evaluation.update({{"counts", convert_counts_to_pairs(counts.total)},
                      {"cutoffs", Json::array()},
                      {"cutoff_values", Json::array()}});

@@ -24,9 +24,9 @@ void check_leaf_support(const Policy& policy, const Settings& settings, const De
 // Returns the row counts, as those of the negative label, and the sums with w.
 Totals convert_to_totals(const GroupMoments& group);
 
-// Like describe_count_values.
+// Like describe_count_values. `total` has all evaluated rows, which may be more than those of `groups`.
 nlohmann::json describe_moment_values(const Policy& policy, const Settings& settings,
-                                      std::span<const AssignedRows> groups);
+                                      std::span<const AssignedRows> groups, const GroupMoments& total);
 
 // Throws kRefused if the treatments' weights depend on the leaves of a stratum, or on the selection of a cutoff.
 void check_decision_weights(const Policy& policy, const Settings& settings, const PolicyRouter& router,

@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "scoring/stratum.h"
-#include "scoring/sum_estimates.h"
+#include "scoring/policy/training_rows.h"
 
 namespace exactsplit {
 
@@ -25,41 +24,40 @@ DecisionCounts::DecisionCounts(const Policy& policy, const PolicyRouter& router,
   }
 }
 
-TrainingRowCounter::TrainingRowCounter(const Policy& policy) {
-  if (!policy.settings.sums || !policy.settings.sums->weight_column) return;
-  StratumCounts counts;
-  for (const PolicyNode* root : policy.list_roots()) counts[root->stratum] = root->counts;
-  Rational total_size = 0;
-  for (const Stratum& stratum : create_strata(policy.settings, counts)) {
-    const TotalsView root = policy.find_node(1, stratum.text)->get_totals();
-    const Rational size = compute_population_size(*stratum.settings, root);
-    rows_per_weight_[stratum.text] = size / std::max<mpz_class>(1, convert_to_integer(sum_weights(root.sums)));
-    total_size += size;
+DecisionCounts round_decision_sizes(const Policy& policy, const PolicyRouter& router, std::span<const Rational> sizes) {
+  const size_t node_count = policy.nodes.size();
+  std::vector<ClassCounts> leaves(node_count, {0});
+  std::vector<Rational> scope_sizes(policy.cutoffs.size());
+  for (uint32_t index = 0; index < node_count; ++index) {
+    if (policy.nodes[index].split) continue;
+    leaves[index] = {round_row_count(sizes[index])};
+    for (size_t cutoff_index = 0; cutoff_index < policy.settings.cutoffs.size(); ++cutoff_index)
+      scope_sizes[router.get_rule_index(cutoff_index, index)] += sizes[index];
   }
-  // A cutoff spans the strata only if their factors are equal.
-  rows_per_weight_.emplace(std::nullopt, rows_per_weight_.begin()->second);
-  for (auto& [stratum, factor] : rows_per_weight_)
-    factor *= total_size == 0 ? total_size : Rational(policy.row_count / total_size);
-}
-
-ClassCounts TrainingRowCounter::count_training_rows(TotalsView totals,
-                                                    const std::optional<std::string>& stratum) const {
-  if (rows_per_weight_.empty()) return {totals.counts.begin(), totals.counts.end()};
-  return {
-      mpz_class(rows_per_weight_.at(stratum) * convert_to_integer(sum_weights(totals.sums)) + Rational(1, 2)).get_ui()};
+  DecisionCounts counts(policy, router, std::move(leaves), std::vector<ClassCounts>(policy.cutoffs.size(), {0}));
+  for (size_t index = 0; index < scope_sizes.size(); ++index) {
+    if (scope_sizes[index] == 0) continue;
+    const Rational share = sizes[node_count + index] / scope_sizes[index];
+    counts.selections[index] = {round_row_count(share * count_rows(counts.scopes[index]))};
+  }
+  return counts;
 }
 
 DecisionCounts get_training_counts(const Policy& policy, const PolicyRouter& router) {
-  const TrainingRowCounter counter(policy);
+  if (const TrainingRowCounter counter(policy); counter.has_weights()) {
+    std::vector<Rational> sizes;
+    sizes.reserve(policy.nodes.size() + policy.cutoffs.size());
+    for (const PolicyNode& node : policy.nodes) sizes.push_back(counter.compute_size(node.get_totals(), node.stratum));
+    for (const PolicyCutoff& rule : policy.cutoffs)
+      sizes.push_back(counter.compute_size(rule.get_totals(), rule.stratum));
+    return round_decision_sizes(policy, router, sizes);
+  }
   std::vector<ClassCounts> leaves(policy.nodes.size());
-  std::ranges::transform(policy.nodes, leaves.begin(), [&](const PolicyNode& node) {
-    ClassCounts counts = counter.count_training_rows(node.get_totals(), node.stratum);
-    return node.split ? ClassCounts(counts.size()) : counts;
+  std::ranges::transform(policy.nodes, leaves.begin(), [](const PolicyNode& node) {
+    return node.split ? ClassCounts(node.counts.size()) : node.counts;
   });
   std::vector<ClassCounts> selections(policy.cutoffs.size());
-  std::ranges::transform(policy.cutoffs, selections.begin(), [&](const PolicyCutoff& cutoff) {
-    return counter.count_training_rows(cutoff.get_totals(), cutoff.stratum);
-  });
+  std::ranges::transform(policy.cutoffs, selections.begin(), &PolicyCutoff::counts);
   return {policy, router, std::move(leaves), std::move(selections)};
 }
 

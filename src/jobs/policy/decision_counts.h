@@ -1,8 +1,6 @@
 #pragma once
 
-#include <map>
-#include <optional>
-#include <string>
+#include <span>
 #include <vector>
 
 #include "jobs/policy/policy_router.h"
@@ -27,18 +25,11 @@ struct DecisionCounts {
   bool operator==(const DecisionCounts&) const = default;
 };
 
-// Returns the counts that the policy records.
+// Returns counts of one class for fractional row counts. `sizes` are those of policy.nodes, and then those of the
+// selections of policy.cutoffs. A selection keeps its share of its rounded scope, and so never exceeds it.
+DecisionCounts round_decision_sizes(const Policy& policy, const PolicyRouter& router, std::span<const Rational> sizes);
+
+// Returns the counts that the policy records, or with a weight column those of TrainingRowCounter.
 DecisionCounts get_training_counts(const Policy& policy, const PolicyRouter& router);
-
-// Counts the training rows of a node or selection with `totals`. With a weight column, they are the share of the
-// policy's row_count that the weights give it, so that they can be compared with rows that are not sampled.
-class TrainingRowCounter {
- public:
-  explicit TrainingRowCounter(const Policy& policy);
-  [[nodiscard]] ClassCounts count_training_rows(TotalsView totals, const std::optional<std::string>& stratum) const;
-
- private:
-  std::map<std::optional<std::string>, Rational> rows_per_weight_;  // By stratum. Empty without a weight column.
-};
 
 }  // namespace exactsplit

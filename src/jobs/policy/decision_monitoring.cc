@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "model/constraint_settings.h"
+#include "scoring/policy/training_rows.h"
 
 namespace exactsplit {
 namespace {
@@ -40,7 +41,6 @@ std::array<uint64_t, 2> count_selected_rows(const DecisionCounts& counts, Range 
   uint64_t row_count = 0;
   for (size_t index = rule_indices.begin; index < rule_indices.end; ++index)
     row_count += count_rows(counts.selections[index]);
-  row_count = std::min(row_count, count_rows(counts.total));  // Weighted counts are rounded separately.
   return {row_count, count_rows(counts.total) - row_count};
 }
 
@@ -154,10 +154,11 @@ AllocationCounts get_training_allocation_counts(const Policy& policy) {
   for (size_t index = 0; index < counts.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];
     if (node.split) continue;
-    const uint64_t selected_count =
-        count_rows(counter.count_training_rows(policy.allocation->leaves[index].selection, node.stratum));
-    counts[index] = {selected_count,
-                     count_rows(counter.count_training_rows(node.get_totals(), node.stratum)) - selected_count};
+    const auto count_training_rows = [&](TotalsView totals) {
+      return round_row_count(counter.compute_size(totals, node.stratum));
+    };
+    const uint64_t selected_count = count_training_rows(policy.allocation->leaves[index].selection);
+    counts[index] = {selected_count, count_training_rows(node.get_totals()) - selected_count};
   }
   return counts;
 }

@@ -104,8 +104,9 @@ BudgetBuilder::BudgetBuilder(const BinSource& source, const Manifest& manifest, 
   if (constraints.score) score_ = manifest.find_column(*constraints.score);
   if (constraints.rate_column) rate_column_ = manifest.find_column(*constraints.rate_column);
   if (rate_column_ != nullptr && !std::ranges::equal(rate_column_->edges, std::vector<double>{0})) {
-    throw_refused("cannot limit the rate of column {}: it has {}; expected both 0 and 1, and no other value",
-                  quote_text(rate_column_->name), rate_column_->edges.empty() ? "at most one value" : "other values");
+    throw_invalid_input("cannot limit the rate of column {}: it has {}; expected both 0 and 1, and no other value",
+                        quote_text(rate_column_->name),
+                        rate_column_->edges.empty() ? "at most one value" : "other values");
   }
   group_count_ = compute_selection_group_count(settings_, tree_->list_leaves().size());
   const std::vector<uint32_t> policy_order = list_nodes_in_policy_order(*tree_);
@@ -157,8 +158,9 @@ void BudgetBuilder::apply_selection_decision(const ResultEntries& decision) {
     }
   }
   if (missing_count > 0) {
-    throw_refused("cannot limit the rate of column {}: it is missing in {} rows; write 0 in the rows without the event",
-                  quote_text(rate_column_->name), missing_count);
+    throw_invalid_input(
+        "cannot limit the rate of column {}: it is missing in {} rows; write 0 in the rows without the event",
+        quote_text(rate_column_->name), missing_count);
   }
 }
 

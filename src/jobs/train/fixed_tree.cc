@@ -30,7 +30,7 @@ FixedTree::FixedTree(const BinSource& source, const Manifest& manifest, StratumS
     const std::string failure = describe_failure(node.id, node.stratum);
     const auto stratum_index =
         static_cast<uint32_t>(std::ranges::find(strata, node.stratum, &Stratum::text) - strata.begin());
-    if (stratum_index == strata.size()) throw_refused("{}: the stratum has no rows", failure);
+    if (stratum_index == strata.size()) throw_invalid_input("{}: the stratum has no rows", failure);
     const uint32_t node_index = node_indices_.try_emplace({stratum_index, node.id}, stratum_index).first->second;
     if (!node.rule) continue;
     for (const uint32_t side : {0, 1}) {
@@ -38,7 +38,7 @@ FixedTree::FixedTree(const BinSource& source, const Manifest& manifest, StratumS
     }
     const ManifestColumn& column = *manifest.find_column(node.rule->feature);
     const std::optional<uint32_t> bin = find_rule_bin(*node.rule, column);
-    if (!bin) throw_refused("{}: {}", failure, describe_unknown_edge(*node.rule, column));
+    if (!bin) throw_invalid_input("{}: {}", failure, describe_unknown_edge(*node.rule, column));
     NodeSplit split = create_node_split(column, *bin, node.rule->missing_goes_left, get_default_criterion(settings_));
     split.is_fixed = true;
     splits_.push_back({.node_index = node_index, .split = split});
@@ -130,7 +130,7 @@ void FixedTree::check_split(const TreeNode& node) const {
       shortage = fmt::format("{} rows of the treatment {}, fewer than min_treatment_rows={}", count_rows_of(treatment),
                              quote_text(stratum.settings->treatment.values[treatment]), settings_.min_treatment_rows);
     }
-    throw_refused(
+    throw_invalid_input(
         "{}: its {} child has {}; {}", describe_failure(node.id, stratum.text), side == 0 ? "left" : "right", shortage,
         describe_neighboring_edges(*settings_.find_fixed_node(node.id, stratum.text)->rule, *node.split->column));
   }

@@ -122,11 +122,15 @@ void add_option(const KnapsackOption& option, KnapsackOption& totals) {
                                 get_maximum_key(settings.constraints->limits[index].kind),
                                 round_to_double(problem.maximums[index]), round_to_double(least_usage)));
   }
-  throw_refused("cannot meet the constraints: {} {}; raise a maximum, or {}",
-                solution.is_relaxation_feasible ? "the search found no policy that meets" : "no policy meets",
-                fmt::join(texts, " and "),
-                solution.is_relaxation_feasible ? "name a score with more distinct values in $.constraints.score"
-                                                : "set $.constraints.min_z_score to 0 to allow every treatment");
+  std::string_view alternative;
+  if (solution.is_relaxation_feasible) {
+    alternative = ", or name a score with more distinct values in $.constraints.score";
+  } else if (settings.constraints->min_z_score > 0) {
+    alternative = ", or set $.constraints.min_z_score to 0 to allow every treatment";
+  }
+  throw_invalid_input("cannot meet the constraints: {} {}; raise a maximum{}",
+                      solution.is_relaxation_feasible ? "the search found no policy that meets" : "no policy meets",
+                      fmt::join(texts, " and "), alternative);
 }
 
 LeafAllocation create_leaf_allocation(const Settings& settings, const BudgetLeaf& leaf, const LeafOption& option,
@@ -177,7 +181,7 @@ double estimate_event_count(const Rational& leaf_size, const Rational& control_r
 uint32_t compute_selection_group_count(const Settings& settings, size_t leaf_count) {
   const size_t pair_count = leaf_count * settings.get_treatment_count();
   if (pair_count > kMaxLeafTreatmentCount) {
-    throw_refused(
+    throw_invalid_input(
         "cannot apply $.constraints: the tree has {} leaves, expected at most {} with {} treatments; lower "
         "tree.max_depth",
         leaf_count, kMaxLeafTreatmentCount / settings.get_treatment_count(), settings.get_treatment_count());
