@@ -76,8 +76,9 @@ def test_version_1_equals_reference_in_several_tiles(worker, tmp_path, worker_co
     [
         ({}, 2),
         ({"fingerprint_version": 1}, 1),
-        ({"input": {"reader_version": 4}}, 2),
-        ({"input": {"reader_version": 4}, "fingerprint_version": 1}, 1),
+        ({"input": {"reader_version": 4}}, 1),
+        ({"input": {"reader_version": 5}}, 2),
+        ({"input": {"reader_version": 4}, "fingerprint_version": 2}, 2),
     ],
 )
 def test_bundle_names_its_version_and_verifies(tmp_path, members, version):

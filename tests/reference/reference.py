@@ -120,7 +120,8 @@ def create_reader(settings: Document, format_version: int, binned_names: list[st
 
 
 def describe_fingerprint(job: Document, search: Search, strata: list[Stratum]) -> Document:
-    version = job.get("fingerprint_version", 2)
+    has_second_version = isinstance(search, amounts.SumSearch) or job["input"].get("reader_version", 6) >= 5
+    version = job.get("fingerprint_version", 2 if has_second_version else 1)
     indices = np.zeros(len(search.classes), int)
     for index, stratum in enumerate(strata):
         indices[stratum.rows] = index

@@ -16,12 +16,11 @@
 namespace exactsplit {
 namespace {
 
-// Every release's `verify` cites an inventory of the bundle's reader version.
+// Release 0.5 verifies each bundle whose inventory it can read, and knows only version 1.
 uint32_t choose_version(const JobContext& context) {
   if (context.job->settings.sums) return 2;
-  const bool cites_earlier_inventory = context.job->input.inventory && !reader_rules::kSecondFingerprint.applies_to(
-                                                                           context.dataset->get_reader_version());
-  return context.job->fingerprint_version.value_or(cites_earlier_inventory ? 1 : 2);
+  return context.job->fingerprint_version.value_or(
+      reader_rules::kSecondFingerprint.applies_to(context.dataset->get_reader_version()) ? 2 : 1);
 }
 
 // Sums the columns that no pass reads.
