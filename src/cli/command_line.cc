@@ -152,6 +152,9 @@ void CommandLine::add_size_option(const std::string& name, std::optional<uint64_
 void CommandLine::add_duration_option(const std::string& name, std::chrono::milliseconds& duration,
                                       const std::string& description) {
   const auto parse_duration = [name, &duration](const std::string& text) {
+    if (text.ends_with('M'))
+      throw_refused("invalid {} {:?}: the unit M may mean months or minutes; use d for days or m for minutes", name,
+                    text);
     // Longer durations would overflow a time point.
     constexpr std::chrono::milliseconds kMaxDuration = std::chrono::years(100);
     const Units units = {{"", 1e3}, {"ms", 1}, {"s", 1e3}, {"m", 60e3}, {"h", 3600e3}, {"d", 86400e3}};

@@ -2,31 +2,56 @@
 
 #include "common/error.h"
 #include "common/hash.h"
+#include "store/content_generations.h"
 #include "store/object_format.h"
+#include "store/unreadable_object.h"
 
 namespace exactsplit {
 namespace {
 
-auto read_copy(Store& store, const std::string& key, const auto& read_key) {
-  if (auto object = read_key(kRetainedPrefix + key)) return object;
-  for (const StoreEntry& entry : store.probe_prefix(kTrashPrefix + key + ",")) {
-    if (auto object = read_key(entry.key)) return object;
+constexpr size_t kMaxSmallContentSize = size_t{256} << 10;
+
+auto read_any_copy(Store& store, const std::string& key, const auto& read_key) {
+  decltype(read_key(key)) object;
+  std::exception_ptr first_error;
+  const auto try_read_key = [&](const std::string& store_key) {
+    try {
+      object = read_key(store_key);
+    } catch (const Error&) {
+      store.check_readable();  // In an outage, each further read would take its whole timeout.
+      if (!first_error) first_error = std::current_exception();
+    }
+    return object.has_value();
+  };
+  if (try_read_key(key) || try_read_key(kRetainedPrefix + key)) return object;
+  for (const GenerationCopy& copy : list_generation_copies(store, key)) {
+    if (try_read_key(copy.get_store_key())) return object;
   }
+  for (const StoreEntry& entry : store.probe_prefix(kTrashPrefix + key + ",")) {
+    if (try_read_key(entry.key)) return object;
+  }
+  if (first_error) std::rethrow_exception(first_error);
   return read_key(kRetainedPrefix + key);  // `gc` may have moved it back from the trash meanwhile.
 }
 
-auto read_object_or_copy(Store& store, const std::string& key, const auto& read_key) {
-  try {
-    if (auto object = read_key(key)) return object;
-  } catch (const Error&) {
-    if (!store.contains(kRetainedPrefix + key)) throw;
-  }
-  return read_copy(store, key, read_key);
+// Returns the verified object with its header.
+std::optional<Bytes> read_encoded_object(Store& store, const std::string& key) {
+  return repeat_read_if_corrupt([&]() -> std::optional<Bytes> {
+    const std::optional<EncodedObject> source = store.open_encoded_object(key, ReadBarrier::kNone);
+    if (!source) return std::nullopt;
+    Bytes object(source->size, '\0');
+    if (!object.empty() && !source->read_range(0, object)) return std::nullopt;
+    check_object(key, object, [&](size_t payload_offset, uint64_t seed) {
+      return compute_checksum(ByteView(object).substr(payload_offset), seed);
+    });
+    return object;
+  });
 }
+
+ByteView get_payload(ByteView object) { return object.substr(object.find('\n') + 1); }
 
 // A large object is not uploaded before a lookup has shown that it is absent.
 bool try_put_small_content(Store& store, const std::string& key, ByteView bytes, uint32_t format_version) {
-  constexpr size_t kMaxSmallContentSize = size_t{256} << 10;
   return bytes.size() <= kMaxSmallContentSize && store.try_put_content(key, encode_object(bytes, format_version));
 }
 
@@ -79,6 +104,11 @@ void put_content_object(Store& store, const std::string& key, ByteView bytes, ui
   store.put_encoded_object(key, encode_object(bytes, format_version), PutMode::kReplace);
 }
 
+void put_encoded_content(Store& store, const std::string& key, ByteView object) {
+  if (!store.put_encoded_object(key, object, PutMode::kIfAbsent) && !has_large_content(store, key, get_payload(object)))
+    store.put_encoded_object(key, object, PutMode::kReplace);
+}
+
 void put_content_without_barrier(Store& store, const std::string& key, ByteView bytes, uint32_t format_version) {
   if (!try_put_small_content(store, key, bytes, format_version)) put_content_object(store, key, bytes, format_version);
 }
@@ -87,25 +117,35 @@ Bytes put_moved_content(Store& store, const std::string& key, Bytes bytes, uint3
   if (try_put_small_content(store, key, bytes, format_version)) return bytes;
   const size_t size = bytes.size();
   Bytes object = encode_object_in_place(std::move(bytes), format_version);
-  if (!store.put_encoded_object(key, object, PutMode::kIfAbsent) &&
-      !has_large_content(store, key, ByteView(object).substr(object.size() - size)))
-    store.put_encoded_object(key, object, PutMode::kReplace);
+  put_encoded_content(store, key, object);
   object.erase(0, object.size() - size);
   return object;
 }
 
-bool try_retain_small_content(Store& store, const std::string& key, ByteView bytes) {
-  return try_put_small_content(store, kRetainedPrefix + key, bytes, 1);
+bool try_retain_small_content(Store& store, const std::string& key, ByteView bytes, uint32_t format_version) {
+  return try_put_small_content(store, kRetainedPrefix + key, bytes, format_version);
+}
+
+void protect_content_object(Store& store, const std::string& key) {
+  const GenerationCopy copy{key, find_current_generation(store, key)};
+  if (copy.generation == 0 || store.open_encoded_object(copy.get_store_key(), ReadBarrier::kDurable)) return;
+  const std::optional<Bytes> object = read_encoded_content(store, key);
+  if (!object) throw_unavailable("cannot keep key={}: `gc` has just removed it", key);
+  store.put_encoded_object(copy.get_store_key(), *object, PutMode::kIfAbsent);
 }
 
 void retain_content_object(Store& store, const std::string& key, const std::optional<VerifiedObject>& verified_copy) {
   const std::string copy_key = kRetainedPrefix + key;
   if (verified_copy && verified_copy->key == copy_key && has_header_of(store, key, *verified_copy)) return;
   for (const PutMode mode : {PutMode::kIfAbsent, PutMode::kReplace}) {
-    std::optional<Bytes> bytes = store.get_without_barrier(key);
-    if (!bytes || (mode == PutMode::kIfAbsent && try_retain_small_content(store, key, *bytes))) return;
-    const uint64_t checksum = compute_checksum(*bytes);
-    if (store.put_encoded_object(copy_key, encode_object_in_place(std::move(*bytes)), mode)) return;
+    std::optional<Bytes> object = read_encoded_object(store, key);
+    if (!object) return;
+    if (mode == PutMode::kIfAbsent && object->size() <= kMaxSmallContentSize &&
+        store.try_put_content(copy_key, *object))
+      return;
+    if (store.put_encoded_object(copy_key, *object, mode)) return;
+    const uint64_t checksum = compute_checksum(get_payload(*object));
+    object.reset();
     if (has_content(store, copy_key, [&](ByteView stored) { return compute_checksum(stored) == checksum; })) return;
   }
 }
@@ -118,18 +158,32 @@ std::optional<VerifiedObject> verify_retained_copy(Store& store, const std::stri
   }
 }
 
+std::optional<Bytes> read_encoded_content(Store& store, const std::string& key) {
+  return read_any_copy(store, key, std::bind_front(read_encoded_object, std::ref(store)));
+}
+
 std::optional<Bytes> read_content_object(Store& store, const std::string& key) {
-  return read_object_or_copy(store, key, std::bind_front(&Store::get_without_barrier, &store));
+  return read_any_copy(store, key, std::bind_front(&Store::get_without_barrier, &store));
 }
 
 std::optional<VerifiedObject> verify_content_object(Store& store, const std::string& key, size_t chunk_size) {
-  return read_object_or_copy(
-      store, key, [&](const std::string& object_key) { return verify_object(store, object_key, chunk_size); });
+  return read_any_copy(store, key,
+                       [&](const std::string& object_key) { return verify_object(store, object_key, chunk_size); });
 }
 
 std::optional<uint64_t> get_content_object_size(Store& store, const std::string& key) {
-  if (const std::optional<uint64_t> size = store.get_size(key)) return size;
-  return read_copy(store, key, std::bind_front(&Store::get_size, &store));
+  return read_any_copy(store, key, std::bind_front(&Store::get_size, &store));
+}
+
+std::vector<StoreEntry> list_content_copies(Store& store, const std::string& prefix) {
+  std::vector<StoreEntry> entries = store.list(prefix);
+  for (const StoreEntry& entry : store.list(kRetainedPrefix + prefix))
+    entries.push_back({entry.key.substr(kRetainedPrefix.size()), entry.modification_time});
+  for (const StoreEntry& entry : store.list(kGenerationPrefix + prefix)) {
+    if (const auto copy = parse_generation_copy(entry.key))
+      entries.push_back({copy->content_key, entry.modification_time});
+  }
+  return entries;
 }
 
 }  // namespace exactsplit

@@ -1,6 +1,7 @@
 """A proxy before MinIO whose handling of each request a test can replace."""
 
 import contextlib
+import copy
 import http.client
 import http.server
 import socket
@@ -47,6 +48,11 @@ class FaultHandler(http.server.BaseHTTPRequestHandler):
         body = b"" if self.command == "HEAD" else b"<Error><Code>AccessDenied</Code></Error>"
         self.wfile.write(b"HTTP/1.1 403 Forbidden\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
 
+    def postpone_request(self):
+        """Reports a timeout, and keeps a copy in the proxy's postponed_handlers. Its fetch_response delivers it."""
+        self.server.postponed_handlers.append(copy.copy(self))
+        self.wfile.write(b"HTTP/1.1 504 Gateway Timeout\r\nContent-Length: 0\r\n\r\n")
+
     def end_connection(self, is_reset):
         self.close_connection = True
         if is_reset:
@@ -67,6 +73,7 @@ class FaultProxy(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), FaultHandler)
         self.target_address = target_url.removeprefix("http://")
         self.serve_request = FaultHandler.forward_request
+        self.postponed_handlers = []
         self.file_system = pyarrow.fs.S3FileSystem(
             access_key=ACCESS_KEY, secret_key=ACCESS_KEY, region="us-east-1", endpoint_override=target_url
         )

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 from deployment import Deployment, replace_input
 from s3_servers import BUCKET, run_minio
-from support.program import PROGRAM, run_command, wait_until
+from support.program import PROGRAM, Cluster, run_command, wait_until
 from test_old_stores import STORES_DIRECTORY, get_job_id
 from users import create_user, read_audit_log
 
@@ -70,7 +71,7 @@ def test_keeps_results_until_their_kinds_are_included(request, fixture_name):
     assert run_gc(deployment, worker, kinds=ALL_KINDS, age="1h") == {}
 
     planned_counts = run_gc(deployment, worker, "--dry-run")
-    assert (planned_counts["unsuccessful-jobs"], planned_counts["duplicates"]) == (1, 2)
+    assert planned_counts["unsuccessful-jobs"] == 1
     assert run_gc(deployment, worker) == planned_counts
     assert run_gc(deployment, worker) == {}
     assert_removed(worker, refused_job, "refused")
@@ -90,17 +91,58 @@ def test_keeps_results_until_their_kinds_are_included(request, fixture_name):
     assert finish_job(worker, job, "new")["result_digest"] == status["result_digest"]
 
 
-def test_job_cites_manifest_without_restoring_its_duplicate(deployment):
+def test_job_cites_manifest_of_which_release_0_6_has_left_one_copy(deployment):
     worker = deployment.start_worker()
     job = deployment.generate_job()
     status = finish_job(worker, job, "first")
     worker.stop_process()
-    assert "Removed " in deployment.read_output("gc", "--older-than", "1ms", "--store", deployment.store)
+    output = deployment.read_output("gc", "--older-than", "1ms", "--store", deployment.store)
+    assert re.fullmatch(
+        r"Keeping everything since \d{4}-\d\d-\d\dT[0-9:]{8}Z\n.*Removed \d+ bytes\n", output, re.DOTALL
+    )
+    (manifest_path,) = deployment.store.glob("manifests/*")
+    manifest_path.unlink()
     assert not any((deployment.store / "jobs").iterdir())
     job.pop("max_bins", None)
     job["manifest"] = status["details"]["manifest"]
     assert finish_job(deployment.start_worker(), job, "second")["result_digest"] == status["result_digest"]
-    assert not any((deployment.store / "manifests").iterdir())
+    assert manifest_path.exists()
+
+
+def test_keeps_files_that_are_no_objects_of_the_store(deployment):
+    worker = deployment.start_worker()
+    job_id = finish_job(worker, deployment.generate_job(), "old")["id"]
+    digest, run_id = "a" * 64, "b" * 16
+    (store_object,) = (path.read_bytes() for path in deployment.store.glob("clusters/*"))
+    # Each has either the key or the header of an object.
+    contents = dict.fromkeys(
+        [f"{directory}/01-letter" for directory in ("footers", "audit", "jobs", "gc/trash", "gc/detached", "gc/uses")]
+        + [f"jobs/{job_id}.txt", f"records/{job_id}.txt", "manifests/old", "listings/homes,1", "audit/0/0,0"],
+        store_object,
+    ) | dict.fromkeys(
+        [f"{directory}/{digest}" for directory in ("footers", "manifests", "inventories", "listings")]
+        + [f"audit/0000000000001,{run_id}", f"jobs/{job_id}/notes", f"submissions/1,{job_id}", f"active/a,{job_id}"]
+        + [f"gc/{directory}/manifests/{digest},1" for directory in ("trash", "detached", "uses")]
+        + ["ballast"],
+        b"a letter",
+    )
+    for key, content in contents.items():
+        (deployment.store / key).parent.mkdir(parents=True, exist_ok=True)
+        (deployment.store / key).write_bytes(content)
+        os.utime(deployment.store / key, (0, 0))
+    for _ in range(2):
+        worker.request_document("/v1/gc", {"older_than_ms": 1, "include": [*ALL_KINDS, "interrupted-runs"]})
+    assert worker.send_request("GET", f"/v1/jobs/{job_id}").status == 404
+    assert {key: (deployment.store / key).read_bytes() for key in contents} == contents
+
+
+def test_cluster_keeps_files_beside_its_leases(tmp_path):
+    path = tmp_path / "store/leases/2026,car.pdf"
+    path.parent.mkdir(parents=True)
+    path.write_text("a contract")
+    for _ in range(2):
+        with Cluster(tmp_path / "cluster", 1, ("--store", tmp_path / "store")):
+            assert path.exists()
 
 
 def test_token_lists_no_removed_object(deployment):
@@ -152,16 +194,22 @@ def test_store_of_earlier_release_keeps_its_result_and_unfinished_jobs(tmp_path,
         worker = deployment.start_worker("--pool", "other")
         bundle = export_bundle(deployment, worker, get_job_id("finished")).read_bytes()
         plan_paths = set(store.glob(f"jobs/{get_job_id('planned')}/**/*"))
-        assert set(run_gc(deployment, worker, kinds=["manifests", "inventories"])) <= {"leftovers", "duplicates"}
+        assert set(run_gc(deployment, worker, kinds=["manifests", "inventories"])) <= {"leftovers"}
         assert export_bundle(deployment, worker, get_job_id("finished")).read_bytes() == bundle
+        shutil.rmtree(store / "outcomes/objects/policies", ignore_errors=True)
         assert run_gc(deployment, worker, kinds=ALL_KINDS)["succeeded-jobs"] == 1
+        assert len(list(store.glob(f"outcomes/objects/policies/*/*,{get_job_id('finished')}"))) == 1
         assert plan_paths == set(store.glob(f"jobs/{get_job_id('planned')}/**/*"))
         assert {path.name for path in store.glob("records/*")} == {get_job_id("accepted"), get_job_id("planned")}
 
 
 @pytest.mark.parametrize(
     ("options", "message"),
-    [([], "--older-than is required"), (["--older-than", "1d", "--include", "jobs"], "succeeded-jobs")],
+    [
+        ([], "--older-than is required"),
+        (["--older-than", "1d", "--include", "jobs"], "succeeded-jobs"),
+        (["--older-than", "12M"], "months or minutes"),
+    ],
 )
 def test_refuses_invalid_options(deployment, options, message):
     result = run_command("gc", "--store", deployment.store, *options, exit_code=2, env=deployment.environment)

@@ -74,7 +74,7 @@ def test_only_reader_version_4_names_the_holder_of_a_file(tmp_path, reader_versi
         assert (",holder=" in file["version"]) == (reader_version == 4)
 
 
-@pytest.mark.parametrize(("pattern", "object_version"), [("*/inventory", "2"), ("crashes/*", "3")], ids=["0.4", "0.5"])
+@pytest.mark.parametrize(("pattern", "object_version"), [("*/inventory", "2"), ("crashes/*", "4")], ids=["0.4", "0.6"])
 def test_earlier_release_cannot_pin_a_new_job_once_its_record_exists(tmp_path, pattern, object_version):
     """That release reads the object before it parses the job, and waits if the object has a later version."""
     with Deployment(tmp_path) as deployment:

@@ -17,6 +17,7 @@
 #include "model/job.h"
 #include "model/json_field.h"
 #include "store/store.h"
+#include "worker/membership/lease.h"
 
 namespace exactsplit {
 namespace {
@@ -116,7 +117,9 @@ bool serves_other_cluster(const ProcessIdentity& process, const std::filesystem:
 // A copy of a store in use has the leases of the original's workers. Any worker of this store renews its own.
 void remove_leases(const std::string& store_uri) {
   const std::unique_ptr<Store> store = open_store(store_uri);
-  for (const StoreEntry& entry : store->list("leases/")) store->remove(entry.key);
+  for (const StoreEntry& entry : store->list("leases/")) {
+    if (decode_lease_name(entry.key.substr(entry.key.find(',') + 1))) store->remove(entry.key);
+  }
 }
 
 }  // namespace

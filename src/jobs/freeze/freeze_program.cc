@@ -114,17 +114,14 @@ std::unique_ptr<Step> FreezeProgram::create_freeze_step(double progress_end) {
 
 JobOutput FreezeProgram::build_output() {
   const std::string digest = manifest_->compute_digest();
-  // Also a cited manifest, which the store may have lost or corrupted since a worker cached it. `gc` leaves only
-  // its retained copy.
+  // Also a cited manifest, which the store may have lost or corrupted since a worker cached it.
   const std::string key = get_manifest_key(digest);
   const auto is_expected = [this](ByteView bytes) { return is_encoding_of(bytes, *manifest_); };
   JobOutput output{
       digest + "\n",
       {{"row_count", totals_.row_count}, {"filtered_row_count", totals_.filtered_row_count}, {"manifest", digest}}};
   Store& store = *context_.store;
-  if (context_.job->manifest && (has_content(store, key, is_expected) ||
-                                 (!store.contains(key) && has_content(store, kRetainedPrefix + key, is_expected))))
-    return output;
+  if (context_.job->manifest && has_content(store, key, is_expected)) return output;
   const Bytes bytes = encode_manifest(*manifest_);
   run_concurrently([&] { put_content_without_barrier(store, key, bytes); },
                    [&] { output.is_manifest_retained = try_retain_small_content(store, key, bytes); });

@@ -85,25 +85,26 @@ StoredManifest find_manifest(ApiContext& context, const HttpRequest& request, Co
   return manifest;
 }
 
-// Returns the modification time of each name, below the first of `prefixes` that has it.
-std::map<std::string, int64_t> list_creation_times(Store& store, const std::vector<std::string>& prefixes) {
-  std::map<std::string, int64_t> times_ms;
-  for (const std::string& prefix : prefixes) {
-    for (const StoreEntry& entry : store.list(prefix))
-      times_ms.emplace(entry.key.substr(prefix.size()),
-                       entry.modification_time.time_since_epoch() / std::chrono::milliseconds(1));
+// Adds the modification time of each of `entries` by its name below `prefix`, unless that name has one.
+void add_creation_times(const std::vector<StoreEntry>& entries, const std::string& prefix,
+                        std::map<std::string, int64_t>& times_ms) {
+  for (const StoreEntry& entry : entries) {
+    times_ms.emplace(entry.key.substr(prefix.size()),
+                     entry.modification_time.time_since_epoch() / std::chrono::milliseconds(1));
   }
-  return times_ms;
 }
 
 HttpResponse list_manifests(ApiContext& context, const HttpRequest& request) {
-  auto creation_times_ms = list_creation_times(context.services.store, {"manifests/", kRetainedPrefix + "manifests/"});
+  Store& store = context.services.store;
+  std::map<std::string, int64_t> creation_times_ms;
+  add_creation_times(list_content_copies(store, "manifests/"), "manifests/", creation_times_ms);
   if (!may_read_all(request)) {
     // The time at which another user stored the same manifest is no part of the response.
-    std::vector<std::string> prefixes;
-    for (const Owner& owner : list_readable_owners(context, request))
-      prefixes.push_back(get_owner_prefix(owner) + "manifests/");
-    auto owned_times_ms = list_creation_times(context.services.store, prefixes);
+    std::map<std::string, int64_t> owned_times_ms;
+    for (const Owner& owner : list_readable_owners(context, request)) {
+      const std::string prefix = get_owner_prefix(owner) + "manifests/";
+      add_creation_times(store.list(prefix), prefix, owned_times_ms);
+    }
     std::erase_if(owned_times_ms, [&](const auto& entry) { return !creation_times_ms.contains(entry.first); });
     creation_times_ms = std::move(owned_times_ms);
   }
@@ -146,6 +147,7 @@ HttpResponse store_encoded_manifest(ApiContext& context, const HttpRequest& requ
                                     ByteView bytes) {
   record_content_use(context.services.store, get_manifest_key(digest));
   put_content_object(context.services.store, get_manifest_key(digest), bytes);
+  protect_content_object(context.services.store, get_manifest_key(digest));
   add_request_owner(context, request, get_manifest_key(digest));
   return create_json_response({{"digest", digest}});
 }

@@ -56,6 +56,13 @@ Policy load_policy(ApiContext& context, const Outcome& outcome) {
   return parse_policy(reader.read_bytes(reader.get_remaining_size()));
 }
 
+PolicyEntry create_earlier_entry(ApiContext& context, const std::string& job_id, const Outcome& outcome,
+                                 const Policy& policy) {
+  PolicyEntry entry{outcome.result_digest, job_id};
+  if (!may_cite_manifest(outcome)) mark_intervals_matched(context.services.store, policy, entry);
+  return entry;
+}
+
 // Adds the entries of earlier releases' results with the query's counts digest. Stops at the policy itself.
 void index_earlier_results(ApiContext& context, const PolicyQuery& query) {
   Store& store = context.services.store;
@@ -66,10 +73,9 @@ void index_earlier_results(ApiContext& context, const PolicyQuery& query) {
     const auto outcome = load_unindexed_outcome(context.services.job_store, job_id);
     if (!outcome || !may_have_manifest(*outcome, query.manifest_digest)) return std::nullopt;
     const std::scoped_lock lock(parsing_mutex);
-    if (compute_counts_digest(load_policy(context, *outcome)) != query.counts_digest) return std::nullopt;
-    PolicyEntry entry{outcome->result_digest, job_id};
-    if (!may_cite_manifest(*outcome)) mark_intervals_matched(store, load_policy(context, *outcome), entry);
-    return entry;
+    const Policy policy = load_policy(context, *outcome);
+    if (compute_counts_digest(policy) != query.counts_digest) return std::nullopt;
+    return create_earlier_entry(context, job_id, *outcome, policy);
   };
   std::vector<std::optional<PolicyEntry>> entries(job_ids.size());
   IoTaskRunner().run_parallel(job_ids.size(), [&](size_t index) {
@@ -165,6 +171,17 @@ void check_submitted_policies(ApiContext& context, const HttpRequest& request, c
       return has_manifest(context, request, policy.manifest) ? memory.load_manifest(policy.manifest) : nullptr;
     });
   }
+}
+
+void index_earlier_result(ApiContext& context, const std::string& job_id) {
+  const auto outcome = load_unindexed_outcome(context.services.job_store, job_id);
+  if (!outcome) return;
+  static std::mutex parsing_mutex;  // Bounds the memory of parsed policies.
+  const std::scoped_lock lock(parsing_mutex);
+  const Policy policy = load_policy(context, *outcome);
+  put_policy_entry(context.services.store, compute_counts_digest(policy),
+                   create_earlier_entry(context, job_id, *outcome, policy));
+  context.services.store.confirm_puts();
 }
 
 void add_policy_route(HttpServer& server, ApiContext& context) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <string>
 
 namespace exactsplit {
 
@@ -14,6 +15,9 @@ struct HttpRequest;
 // stored are not checked again.
 void check_submitted_policies(ApiContext& context, const HttpRequest& request, const nlohmann::json& parameters,
                               SubmissionMemory& memory);
+
+// Stores the policy entry that a "train" job of release 0.4.1 or earlier lacks. Does nothing for any other job.
+void index_earlier_result(ApiContext& context, const std::string& job_id);
 
 // Adds the route that gives a client the same evidence.
 void add_policy_route(HttpServer& server, ApiContext& context);

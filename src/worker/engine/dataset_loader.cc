@@ -131,8 +131,7 @@ bool DatasetLoader::try_retain_small_inventory() {
   if (!file_list_ || file_list_->peak_bytes > kMaxPeakBytes) return false;
   const auto inventory = file_list_->inventory;
   lock.unlock();
-  return try_retain_small_content(resources_.services.store, "inventories/" + inventory->digest,
-                                  encode_inventory(*inventory));
+  return resources_.services.inventory_service.try_retain_small_inventory(*inventory);
 }
 
 std::shared_ptr<Dataset> DatasetLoader::find_shared_dataset() const {

@@ -33,6 +33,7 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
 
   // Returns whether the store has a manifest or inventory that an earlier load found missing, as during a restore.
   bool is_missing_object_restored() { return missing_objects_.is_any_restored(get_store()); }
+  bool has_missing_object() { return !missing_objects_.is_empty(); }
   // Returns the digest of an inventory of the current input of `job_document`, without pinning it.
   std::string create_inventory(const nlohmann::json& job_document);
   // Frees the cached bytes of the cited manifest, whose memory a save needs to verify the stored ones.

@@ -24,6 +24,11 @@ class MissingObjects {
     }
   }
 
+  [[nodiscard]] bool is_empty() {
+    const std::lock_guard lock(mutex_);
+    return keys_.empty();
+  }
+
   // Returns whether `store` now has one of the objects. Blocks, and throws as the store does.
   bool is_any_restored(Store& store) {
     std::unique_lock lock(mutex_);

@@ -91,7 +91,14 @@ void save_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& 
   report.add_missing_plans(std::bind_front(&RecoveryStore::try_load_plan, loader.get_recovery_store()));
   outcome.run_report.update(
       report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000));
-  const auto saved = call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome), copies); });
+  std::function<void()> check_store;
+  if (completion.error && loader.has_missing_object()) {
+    check_store = [&] {
+      if (loader.is_missing_object_restored()) throw_unavailable("cannot save the error: a missing object is restored");
+    };
+  }
+  const auto saved =
+      call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome), copies, check_store); });
   log_info(loader.get_job_id(), "outcome is durable: {}", get_state_name(saved->state));
 }
 

@@ -169,7 +169,8 @@ std::vector<wire::CrashRecord> RecoveryStore::load_crashes() const {
       continue;
     wire::CrashRecord crash;
     const std::optional<Bytes> bytes = read_intact_object(store_, entry.key);
-    if (bytes && crash.ParseFromString(*bytes)) crashes.push_back(std::move(crash));
+    // The version marker of another release is empty.
+    if (bytes && !bytes->empty() && crash.ParseFromString(*bytes)) crashes.push_back(std::move(crash));
   }
   return crashes;
 }

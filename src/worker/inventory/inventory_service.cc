@@ -8,6 +8,7 @@
 #include "input/listing/path_viewer.h"
 #include "input/paths/file_uri.h"
 #include "model/job.h"
+#include "store/concurrent_calls.h"
 #include "store/content_object.h"
 #include "store/object_format.h"
 #include "worker/inventory/file_inspector.h"
@@ -41,11 +42,20 @@ void check_absolute_paths(const JobInput& input) {
   }
 }
 
+// An earlier release takes an inventory of a later format for a corrupt one, unless its object has a later version.
+uint32_t choose_object_version(const Inventory& inventory) {
+  return inventory.reader_version > kReaderVersionOfRelease06   ? 4
+         : inventory.reader_version > kReaderVersionOfRelease05 ? 3
+         : inventory.reader_version > kReaderVersionOfRelease04 ? 2
+                                                                : 1;
+}
+
 std::string get_listing_key(const std::string& digest) { return "listings/" + digest; }
 
 void put_listing(Store& store, const std::string& digest, ByteView bytes) {
   record_content_use(store, get_listing_key(digest));
   put_content_object(store, get_listing_key(digest), bytes);
+  protect_content_object(store, get_listing_key(digest));
 }
 
 }  // namespace
@@ -129,9 +139,15 @@ std::shared_ptr<const Inventory> InventoryService::pin_inventory(
   std::shared_ptr<const Inventory> inventory = create_job_inventory(record, task_runner, memory);
   if (check_digest) check_digest(inventory->digest);
   // A job that loses its pin and its plans starts again.
-  if (is_new_job ? store_.put_unconfirmed(key, encode_object(inventory->digest))
-                 : store_.put_without_barrier(key, inventory->digest))
-    return inventory;
+  bool is_pinned = false;
+  run_concurrently(
+      [&] {
+        is_pinned = is_new_job ? store_.put_unconfirmed(key, encode_object(inventory->digest))
+                               : store_.put_without_barrier(key, inventory->digest);
+      },
+      // Against earlier removals. After a concurrent one, restore_inventory stores the inventory again.
+      [&] { protect_content_object(store_, get_inventory_key(inventory->digest)); });
+  if (is_pinned) return inventory;
   inventory.reset();
   if (std::optional<Bytes> digest = store_.get_without_barrier(key)) return load_pinned_inventory(*digest);
   throw_unavailable("cannot read key={}, which the store reports as present", key);
@@ -177,16 +193,18 @@ bool InventoryService::has_inventory(const std::string& digest) {
 void InventoryService::store_inventory(const Inventory& inventory) {
   record_content_use(store_, get_inventory_key(inventory.digest));
   put_inventory(inventory);
+  protect_content_object(store_, get_inventory_key(inventory.digest));
   store_.confirm_puts();
 }
 
 Bytes InventoryService::put_inventory(const Inventory& inventory) {
-  // An earlier release refuses a job whose inventory has a later format, but waits if the object has a later version.
-  const uint32_t object_version = inventory.reader_version > kReaderVersionOfRelease06   ? 4
-                                  : inventory.reader_version > kReaderVersionOfRelease05 ? 3
-                                  : inventory.reader_version > kReaderVersionOfRelease04 ? 2
-                                                                                         : 1;
-  return put_moved_content(store_, get_inventory_key(inventory.digest), encode_inventory(inventory), object_version);
+  return put_moved_content(store_, get_inventory_key(inventory.digest), encode_inventory(inventory),
+                           choose_object_version(inventory));
+}
+
+bool InventoryService::try_retain_small_inventory(const Inventory& inventory) {
+  return try_retain_small_content(store_, get_inventory_key(inventory.digest), encode_inventory(inventory),
+                                  choose_object_version(inventory));
 }
 
 std::shared_ptr<const Inventory> InventoryService::create_inventory(const nlohmann::json& job_document,
@@ -216,6 +234,7 @@ std::shared_ptr<const Inventory> InventoryService::create_viewed_inventory(const
   auto inventory = create_inventory(job_document, task_runner, memory, view ? &*view : nullptr);
   record_content_use(store_, get_inventory_key(inventory->digest));
   if (!store_.contains(get_inventory_key(inventory->digest))) put_inventory(*inventory);
+  protect_content_object(store_, get_inventory_key(inventory->digest));
   store_.confirm_puts();
   return inventory;
 }

@@ -76,6 +76,9 @@ class InventoryService {
                                                   const std::optional<WorkerIdentity>& upstream,
                                                   FileListMemory& memory);
 
+  // Calls try_retain_small_content.
+  bool try_retain_small_inventory(const Inventory& inventory);
+
   // Returns the progress of this worker's running attempt to build the job's inventory, or 0. Does not block.
   [[nodiscard]] uint64_t get_activity_count(const std::string& job_id);
 

@@ -40,6 +40,7 @@ constexpr int64_t kScansUntilFirstRebuild = 3;
 constexpr int64_t kMinScansPerRebuild = 15;
 constexpr int64_t kRebuiltRecordsPerScan = 50;
 constexpr size_t kScanBatchCount = 16;
+constexpr uint32_t kBlockingVersion = 4;  // An object version that no earlier release reads.
 
 // An object that is no outcome of the job cannot be removed safely, so all writers and readers continue with the same
 // next key.
@@ -90,22 +91,22 @@ void check_same_request(const JobRecord& record, const JobRecord& stored) {
       quote_text(record.request_id), record.id);
 }
 
-// A repeated submission makes a worker of an earlier release run the job, which it would refuse or read by its own
-// rules. It waits instead if an object that it reads first has a later version: the pin for release 0.4, and a crash
-// record for 0.5. The job itself needs neither object.
-void block_earlier_releases(Store& store, const std::string& job_id, uint64_t record_checksum) {
-  const std::array<std::pair<std::string, uint32_t>, 2> versions_by_key = {
-      {{get_pin_key({.id = job_id, .checksum = record_checksum}), 2},
-       {get_version_marker_key(job_id, record_checksum), 3}}};
-  IoTaskRunner().run_parallel(versions_by_key.size(), [&](size_t index) {
-    const auto& [key, object_version] = versions_by_key[index];
-    try {
-      store.put_unconfirmed(key, encode_object("", object_version));
-    } catch (const Error& error) {
-      if (error.get_kind() != ErrorKind::kUnavailable) throw;
-      log_debug(job_id, "cannot keep earlier releases from the job: {}", error.what());
-    }
-  });
+// A worker of an earlier release would refuse the job, or run it by its own rules. It waits instead if an object that
+// it reads first has a later version: the pin for release 0.4, and a crash record for 0.5 and 0.6.
+// Returns false if the store does not take those objects.
+bool block_earlier_releases(Store& store, const std::string& job_id, uint64_t record_checksum) {
+  try {
+    run_concurrently(
+        [&] { store.put_unconfirmed(get_pin_key({.id = job_id, .checksum = record_checksum}), encode_object("", 2)); },
+        [&] {
+          store.put_unconfirmed(get_version_marker_key(job_id, record_checksum), encode_object("", kBlockingVersion));
+        });
+    return true;
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) throw;
+    log_debug(job_id, "cannot store the version markers: {}", error.what());
+    return false;
+  }
 }
 
 }  // namespace
@@ -120,7 +121,8 @@ std::string get_pin_key(const JobRecord& record) {
 }
 
 std::string get_version_marker_key(const std::string& job_id, uint64_t record_checksum) {
-  return fmt::format("{}crashes/version-{:016x}", get_job_prefix(job_id), record_checksum);
+  // A release skips the name that it writes, so each one needs another. Release 0.6 has "version".
+  return fmt::format("{}crashes/version{}-{:016x}", get_job_prefix(job_id), kBlockingVersion, record_checksum);
 }
 
 std::string get_pin_key_of_release_0_2_0(const JobRecord& record) { return get_job_prefix(record.id) + "inventory"; }
@@ -188,17 +190,21 @@ bool JobStore::submit_job(const JobRecord& record, const std::function<void()>& 
   const Bytes object = encode_object(encode_job_record(record));
   const ByteView bytes = ByteView(object).substr(object.find('\n') + 1);
   const uint64_t checksum = compute_checksum(bytes);
+  bool is_blocked = true;
   // What every record implies precedes it.
   reservation->check_capacity([&] {
     run_concurrently([&] { put_submission_time(store_, record.id, record.submission_time_ms); },
                      [&] { put_submission_entry(store_, record); },
                      [&] { put_owned_job(store_, record.get_owner(), {record.submission_time_ms, record.id}); },
                      [&] {
-                       if (!record.release.empty()) block_earlier_releases(store_, record.id, checksum);
+                       if (!record.release.empty()) is_blocked = block_earlier_releases(store_, record.id, checksum);
                      });
   });
+  // Without the markers, earlier releases must not read the record. A large one's checksum depends on its version.
+  if (!is_blocked && object.size() > kMaxSmallObjectSize)
+    throw_unavailable("cannot submit the job: the store takes no object below key={}", get_job_prefix(record.id));
   // The record decides whose job the id names, so it precedes the entry.
-  if (!store_.put_unconfirmed(key, object)) {
+  if (!store_.put_unconfirmed(key, is_blocked ? ByteView(object) : encode_object(bytes, kBlockingVersion))) {
     if (repeat_submission(record)) return false;
     throw_unavailable("cannot read the record of job_id={}, which the store reports as present", record.id);
   }
@@ -292,9 +298,12 @@ void JobStore::put_save_marker(const JobRecord& record, Outcome& outcome) {
 // After the marker's put, this shows that every store with the marker also has the copies.
 void JobStore::check_bundle_copies(const JobRecord& record, const Outcome& outcome) {
   visit_bundle_keys(outcome, [&](const std::string& key) {
-    if (!store_.contains(kRetainedPrefix + key)) {
-      throw_unavailable("cannot save the outcome of job_id={}: the store has lost key={}", record.id, key);
-    }
+    run_concurrently(
+        [&] {
+          if (store_.contains(kRetainedPrefix + key)) return;
+          throw_unavailable("cannot save the outcome of job_id={}: the store has lost key={}", record.id, key);
+        },
+        [&] { protect_content_object(store_, key); });
   });
 }
 
@@ -303,7 +312,8 @@ bool JobStore::is_save_complete(const JobRecord& record, const Outcome& outcome)
 }
 
 std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, Outcome outcome,
-                                                      const BundleCopies& copies) {
+                                                      const BundleCopies& copies,
+                                                      const std::function<void()>& check_store) {
   if (outcome.state == OutcomeState::kSucceeded) outcome.result_digest = compute_sha256(outcome.result);
   outcome.job_document = record.job_document;
   outcome.submitter = record.submitter;
@@ -326,7 +336,8 @@ std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, O
                    },
                    [&] { record_access(store_, record, outcome); });
   if (!stored) {
-    if (outcome.details.contains("manifest") && !copies.are_stored) put_save_marker(record, outcome);
+    if ((outcome.details.contains("manifest") || check_store) && !copies.are_stored) put_save_marker(record, outcome);
+    if (check_store) check_store();
     check_bundle_copies(record, outcome);
     const Bytes bytes = encode_outcome(outcome);
     const auto put_time = std::chrono::steady_clock::now();

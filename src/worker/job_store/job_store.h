@@ -41,7 +41,7 @@ std::string get_job_prefix(const std::string& job_id);
 std::string get_pin_key(const JobRecord& record);
 std::string get_pin_key_of_release_0_2_0(const JobRecord& record);
 
-// Returns the key of an empty object that release 0.5 takes for a crash record, and cannot read.
+// Returns the key of an empty object that releases 0.5 and 0.6 take for a crash record, and cannot read.
 std::string get_version_marker_key(const std::string& job_id, uint64_t record_checksum);
 
 using RecordsById = std::map<std::string, std::shared_ptr<const JobRecord>>;
@@ -98,8 +98,11 @@ class JobStore {
   // Stores `outcome` with one put-if-absent and returns the job's durable outcome, which may be an earlier one. If
   // `outcome` names a manifest, the caller has stored that and the inventory as content objects. Throws
   // kUnavailable if a restore has removed them since. Calls schedule_cleanup.
-  std::shared_ptr<const Outcome> save_outcome(const JobRecord& record, Outcome outcome,
-                                              const BundleCopies& copies = {});
+  //
+  // For an outcome that rests on the store's content, `check_store` checks that content, and may throw. The outcome
+  // then has no effect in a store that a restore has put in place after that call.
+  std::shared_ptr<const Outcome> save_outcome(const JobRecord& record, Outcome outcome, const BundleCopies& copies = {},
+                                              const std::function<void()>& check_store = {});
 
   // Returns the durable outcome, or null if the job has none. See Outcome::large_object.
   std::shared_ptr<const Outcome> load_outcome(const JobRecord& record);

@@ -4,12 +4,13 @@
 
 namespace exactsplit {
 
-// Removes the old manifests, inventories and listings that the run selects and nothing references, and the duplicates
-// of the others. Call it after the jobs' states are set.
+// Removes the old manifests, inventories and listings that the run selects and nothing references. Call it after the
+// jobs' states are set.
 //
-// A store has no conditional removal, so a run may remove a key long after its decision. Each removal is therefore
-// preceded by a copy in the trash, and followed by a second scan for references, which decides whether the copy is
-// restored.
+// A store has no conditional removal, and a removal may take effect long after its decision. So a run ends the object's
+// generation (store/content_generations.h), and scans for references again before it removes that generation's keys.
+// Writers of release 0.6 know no generations. For them, a copy in the trash precedes the removal, and a third scan
+// decides whether it is restored.
 void collect_content_objects(GcRun& run);
 
 }  // namespace exactsplit

@@ -1,6 +1,7 @@
 #include "worker/retention/gc_run.h"
 
 #include "common/io_task_runner.h"
+#include "store/object_format.h"
 #include "store/unreadable_object.h"
 
 namespace exactsplit {
@@ -38,11 +39,29 @@ void GcRun::process_entries(const std::string& prefix, const Store::EntryVisitor
   process_batch();
 }
 
-void GcRun::remove_object(const std::string& key, GarbageKind kind, uint64_t count) {
-  const std::optional<uint64_t> size_bytes = store.get_size(key);
-  if (!size_bytes) return;
-  if (!options.is_dry_run) store.remove(key);
-  add_totals(kind, {count, *size_bytes});
+std::optional<uint64_t> GcRun::get_own_object_size(const std::string& key) {
+  std::optional<uint64_t> size_bytes;
+  try_read("key=" + key, [&] {
+    const std::optional<EncodedObject> object = store.open_encoded_object(key, ReadBarrier::kNone);
+    if (!object) return;
+    // A power loss can leave an empty file of an object that was not durable.
+    if (Bytes prefix(std::min<uint64_t>(object->size, kObjectMagic.size()), '\0'); !prefix.empty()) {
+      if (!object->read_range(0, prefix)) return;
+      if (prefix != kObjectMagic) throw_internal("it does not begin with {:?}", kObjectMagic);
+    }
+    size_bytes = object->size;
+  });
+  return size_bytes;
+}
+
+std::optional<uint64_t> GcRun::remove_own_object(const std::string& key) {
+  const std::optional<uint64_t> size_bytes = get_own_object_size(key);
+  if (size_bytes && !options.is_dry_run) store.remove(key);
+  return size_bytes;
+}
+
+void GcRun::remove_object(const std::string& key, GarbageKind kind) {
+  if (const std::optional<uint64_t> size_bytes = remove_own_object(key)) add_totals(kind, {1, *size_bytes});
 }
 
 bool GcRun::try_read(const std::string& subject, const std::function<void()>& read) {

@@ -18,11 +18,11 @@ class ReferenceScan {
   ReferenceScan(GcRun& run, std::set<std::string> keys) : run_(run), unreferenced_keys_(std::move(keys)) {}
 
   // A reference moves from an index entry to a record, and from a pin or a save marker to an outcome. The listings have
-  // that order, so they find it at least once. Claims come first: a run whose claim is gone has done its removal.
+  // that order, so they find it at least once.
   std::set<std::string> select_keys() {
-    run_.process_entries(kClaimPrefix, [this](const StoreEntry& entry) { mark_suffixed_key(entry.key, kClaimPrefix); });
     run_.process_entries(kUsePrefix, [this](const StoreEntry& entry) {
-      if (parse_use_time(entry.key) >= run_.options.cutoff_time_ms) mark_suffixed_key(entry.key, kUsePrefix);
+      if (!is_old_use(run_, entry))
+        mark_key(entry.key.substr(kUsePrefix.size(), entry.key.rfind(',') - kUsePrefix.size()));
     });
     run_.process_entries("active/", [this](const StoreEntry& entry) {
       scan_record(entry.key, entry.key.substr(entry.key.rfind(',') + 1));
@@ -34,7 +34,8 @@ class ReferenceScan {
     run_.process_entries("prepared/", [this](const StoreEntry& entry) { mark_digests(entry.key); });
     run_.process_entries(kJobPrefix, [this](const StoreEntry& entry) {
       const bool is_pin = entry.key.ends_with("/pin") || entry.key.ends_with("/inventory");
-      if (is_pin && run_.get_job_state(extract_job_id(entry.key, kJobPrefix)) == RetentionState::kUnfinished)
+      const std::string job_id = extract_job_id(entry.key, kJobPrefix);
+      if (is_pin && is_job_id(job_id) && run_.get_job_state(job_id) == RetentionState::kUnfinished)
         scan_object(entry.key);
     });
     run_.process_entries(get_save_prefix(),
@@ -57,10 +58,6 @@ class ReferenceScan {
   void mark_key(const std::string& key) {
     const std::scoped_lock lock(mutex_);
     unreferenced_keys_.erase(key);
-  }
-
-  void mark_suffixed_key(const std::string& key, const std::string& prefix) {
-    mark_key(key.substr(prefix.size(), key.rfind(',') - prefix.size()));
   }
 
   void mark_all_keys(bool marks_listings) {
@@ -116,8 +113,8 @@ class ReferenceScan {
     if (run_.get_job_state(job_id) != RetentionState::kUnfinished) return;
     bool may_save = true;
     run_.try_read("all manifests and inventories", [&] {
-      const auto record = run_.job_store.load_record(job_id, RecordContent::kWithoutDocuments);
-      may_save = record && !run_.job_store.load_outcome(*record);
+      const auto record = run_.job_store->load_record(job_id, RecordContent::kWithoutDocuments);
+      may_save = record && !run_.job_store->load_outcome(*record);
     });
     if (!may_save) return;
     run_.add_warning(fmt::format(
@@ -136,10 +133,11 @@ std::string extract_job_id(const std::string& key, const std::string& prefix) {
   return key.substr(prefix.size(), kJobIdSize);
 }
 
-int64_t parse_use_time(const std::string& key) {
+bool is_old_use(const GcRun& run, const StoreEntry& entry) {
+  const std::string& key = entry.key;
   int64_t time_ms = INT64_MAX;
   std::from_chars(key.data() + key.rfind(',') + 1, key.data() + key.size(), time_ms);
-  return time_ms;
+  return time_ms < run.options.cutoff_time_ms && run.is_old(entry);
 }
 
 std::set<std::string> select_unreferenced_keys(GcRun& run, std::set<std::string> keys) {

@@ -2,6 +2,7 @@
 
 #include "common/hash.h"
 #include "input/listing/path_listing.h"
+#include "store/content_generations.h"
 #include "store/content_object.h"
 #include "store/object_format.h"
 #include "unit/error_matcher.h"
@@ -27,6 +28,14 @@ class MemoryStore : public Store {
   struct Objects {
     std::mutex mutex;
     std::map<std::string, Bytes> bytes_by_key;
+    std::set<std::string> removed_keys;
+    std::function<void()> check_removal;  // Called after each removal, with the mutex locked.
+
+    // As if an attempt of each removal so far had timed out, and arrived now.
+    void repeat_removals() {
+      const std::scoped_lock lock(mutex);
+      for (const std::string& key : removed_keys) bytes_by_key.erase(key);
+    }
   };
 
   explicit MemoryStore(Objects& objects) : objects_(objects) {}
@@ -68,6 +77,8 @@ class MemoryStore : public Store {
   void remove(const std::string& key) override {
     const auto lock = begin_call();
     objects_.bytes_by_key.erase(key);
+    objects_.removed_keys.insert(key);
+    if (objects_.check_removal) objects_.check_removal();
   }
   void check_put_if_absent() override {}
   void check_readable() override { std::ignore = begin_call(); }
@@ -128,6 +139,14 @@ struct StoreClient {
 
   void put_bundle_objects() {
     for (const std::string& key : {kManifestKey, kInventoryKey}) put_content_object(store, key, key);
+  }
+
+  void import_bundle_objects() {
+    for (const std::string& key : {kManifestKey, kInventoryKey}) {
+      record_content_use(store, key);
+      put_content_object(store, key, key);
+      protect_content_object(store, key);
+    }
   }
 
   // Like a worker, stores the objects first, and retries. The outcome's references appear nowhere else.
@@ -201,8 +220,26 @@ void interrupt_each_call(const ScenarioStep& prepare, const ScenarioStep& run, c
 void do_nothing(GcScenario& /*scenario*/) {}
 void collect_content(GcScenario& scenario) { scenario.paused.run_gc(kContentKinds); }
 void run_job(GcScenario& scenario) { scenario.other.save_success(scenario.other.submit_job("job")); }
-// Release 0.5 does not read the trash.
+// Earlier releases read only generation 0.
 void expect_retained_objects(GcScenario& scenario) { EXPECT_TRUE(scenario.other.has_bundle_objects(kRetainedPrefix)); }
+
+void expect_protected_objects(GcScenario& scenario) {
+  scenario.objects.repeat_removals();
+  EXPECT_TRUE(scenario.other.has_bundle_objects());
+}
+
+void expect_retained_and_protected_objects(GcScenario& scenario) {
+  expect_retained_objects(scenario);
+  expect_protected_objects(scenario);
+}
+
+// Leaves the objects in a later generation than 0, and without a reference.
+void remove_and_store_objects(GcScenario& scenario) {
+  for (int round = 0; round < 2; ++round) {
+    scenario.other.run_gc(kContentKinds);
+    scenario.other.import_bundle_objects();
+  }
+}
 
 void expect_crash(const std::function<void()>& run) {
   try {
@@ -212,33 +249,43 @@ void expect_crash(const std::function<void()>& run) {
   }
 }
 
-TEST(GarbageCollectorTest, RemovesOnlyDuplicatesOfContentByDefault) {
+TEST(GarbageCollectorTest, RemovesContentOnlyIfItIsIncluded) {
   GcScenario scenario;
   const auto objects = scenario.objects.bytes_by_key;
-  EXPECT_EQ(scenario.other.run_gc({}, kFutureTimeMs, /*is_dry_run=*/true).totals[GarbageKind::kDuplicates].count, 2);
   EXPECT_EQ(
       scenario.other.run_gc(kContentKinds, kFutureTimeMs, /*is_dry_run=*/true).totals[GarbageKind::kManifests].count,
       1);
-  EXPECT_EQ(scenario.objects.bytes_by_key, objects);
   scenario.other.run_gc();
-  EXPECT_EQ(scenario.objects.bytes_by_key.size(), 2);
-  expect_retained_objects(scenario);
+  EXPECT_EQ(scenario.objects.bytes_by_key, objects);
+  remove_and_store_objects(scenario);
   scenario.other.run_gc(kContentKinds);
-  EXPECT_THAT(scenario.objects.bytes_by_key, IsEmpty());
+  EXPECT_THAT(scenario.objects.bytes_by_key,
+              testing::AllOf(testing::SizeIs(6), testing::Each(testing::Key(testing::EndsWith(",ended")))));
 }
 
-TEST(GarbageCollectorTest, KeepsObjectWhoseCopyIsCorruptOrDiffers) {
+TEST(GarbageCollectorTest, KeepsObjectWhoseCopiesAreAllCorrupt) {
   GcScenario scenario;
-  scenario.objects.bytes_by_key[kRetainedPrefix + kManifestKey].back() ^= 1;
-  scenario.other.store.overwrite(kRetainedPrefix + kInventoryKey, Bytes(kInventoryKey.size(), 'x'));
-  EXPECT_THAT(scenario.other.run_gc().warnings, ElementsAre(HasSubstr(kManifestKey)));
-  EXPECT_EQ(scenario.objects.bytes_by_key.size(), 4);
+  for (const std::string& key : {kManifestKey, kRetainedPrefix + kManifestKey})
+    scenario.objects.bytes_by_key[key].back() ^= 1;
+  EXPECT_THAT(scenario.other.run_gc(kContentKinds).warnings, ElementsAre(HasSubstr(kManifestKey)));
+  EXPECT_TRUE(scenario.other.store.contains(kManifestKey));
+}
+
+TEST(GarbageCollectorTest, CopiesKeepTheFormatVersion) {
+  GcScenario scenario;
+  const std::string key = "inventories/" + kManifest;
+  put_content_object(scenario.other.store, key, "inventory", /*format_version=*/4);
+  retain_content_object(scenario.other.store, key, std::nullopt);
+  const GenerationCopy copy{key, end_current_generation(scenario.other.store, key) + 1};
+  protect_content_object(scenario.other.store, key);
+  for (const std::string& copy_key : {kRetainedPrefix + key, copy.get_store_key()})
+    EXPECT_EQ(scenario.objects.bytes_by_key[copy_key], encode_object("inventory", 4));
 }
 
 TEST(GarbageCollectorTest, KeepsAllContentWhileOutcomeIsUnreadable) {
   GcScenario scenario;
   run_job(scenario);
-  scenario.other.store.put_encoded_object("outcomes/" + create_job_id("job"), encode_object("", 4), PutMode::kReplace);
+  scenario.other.store.put_encoded_object("outcomes/" + create_job_id("job"), encode_object("", 9), PutMode::kReplace);
   EXPECT_THAT(scenario.other.run_gc(kContentKinds).warnings, testing::Contains(HasSubstr("kept all manifests")));
   expect_retained_objects(scenario);
 }
@@ -278,14 +325,46 @@ TEST(GarbageCollectorTest, KeepsManifestThatExistsAfterSubmissionAtAnyCall) {
 }
 
 TEST(GarbageCollectorTest, KeepsBundleOfJobThatSucceedsAtAnyCall) {
-  interrupt_each_call(do_nothing, collect_content, run_job, expect_retained_objects);
+  for (const auto prepare : {do_nothing, remove_and_store_objects})
+    interrupt_each_call(prepare, collect_content, run_job, expect_retained_and_protected_objects);
+}
+
+TEST(GarbageCollectorTest, KeepsBundleOfJobThatSucceedsBeforeLateRemovals) {
+  GcScenario scenario;
+  collect_content(scenario);
+  run_job(scenario);
+  expect_retained_and_protected_objects(scenario);
+}
+
+// A backup that is copied meanwhile relies on that.
+TEST(GarbageCollectorTest, NeverLeavesBundleOfSucceededJobOnlyInTrash) {
+  const auto interrupt = [](GcScenario& scenario) {
+    run_job(scenario);
+    const std::scoped_lock lock(scenario.objects.mutex);
+    scenario.objects.check_removal = [&objects = scenario.objects.bytes_by_key] {
+      for (const std::string& key : {kManifestKey, kInventoryKey})
+        EXPECT_TRUE(objects.contains(kRetainedPrefix + key) ||
+                    objects.contains(GenerationCopy{key, 1}.get_store_key()));
+    };
+  };
+  interrupt_each_call(do_nothing, collect_content, interrupt, do_nothing);
+}
+
+TEST(GarbageCollectorTest, KeepsObjectsOfWriterWithoutGenerationsAtAnyCall) {
+  const auto interrupt = [](GcScenario& scenario) {
+    scenario.other.submit_job("job", {{"format", 1}, {"manifest", kManifest}, {"inventory", kInventory}});
+    scenario.other.put_bundle_objects();
+  };
+  interrupt_each_call(do_nothing, collect_content, interrupt,
+                      [](GcScenario& scenario) { EXPECT_TRUE(scenario.other.has_bundle_objects()); });
 }
 
 TEST(GarbageCollectorTest, KeepsBundleWhenRunAtAnyCallOfSave) {
   JobRecord record;
   interrupt_each_call([&](GcScenario& scenario) { record = scenario.other.submit_job("job"); },
                       [&](GcScenario& scenario) { scenario.paused.save_success(record); },
-                      [](GcScenario& scenario) { scenario.other.run_gc(kContentKinds); }, expect_retained_objects);
+                      [](GcScenario& scenario) { scenario.other.run_gc(kContentKinds); },
+                      expect_retained_and_protected_objects);
 }
 
 TEST(GarbageCollectorTest, KeepsBundleWhenOtherRunAndJobCompleteAtAnyCall) {
@@ -293,27 +372,20 @@ TEST(GarbageCollectorTest, KeepsBundleWhenOtherRunAndJobCompleteAtAnyCall) {
     scenario.other.run_gc(kContentKinds);
     run_job(scenario);
   };
-  interrupt_each_call(do_nothing, collect_content, interrupt, expect_retained_objects);
-}
-
-TEST(GarbageCollectorTest, KeepsImportWhenOtherRunRemovesCopyOfDuplicateAtAnyCall) {
-  const auto interrupt = [](GcScenario& scenario) {
-    scenario.other.run_gc(kContentKinds);
-    scenario.other.put_bundle_objects();
-  };
-  interrupt_each_call(
-      do_nothing, [](GcScenario& scenario) { scenario.paused.run_gc(); }, interrupt,
-      [](GcScenario& scenario) { EXPECT_TRUE(scenario.other.has_bundle_objects()); });
+  interrupt_each_call(do_nothing, collect_content, interrupt, expect_retained_and_protected_objects);
 }
 
 TEST(GarbageCollectorTest, KeepsOldObjectThatIsImportedAgainAtAnyCall) {
-  const auto import_objects = [](GcScenario& scenario) {
-    for (const std::string& key : {kManifestKey, kInventoryKey}) record_content_use(scenario.other.store, key);
-    scenario.other.put_bundle_objects();
-  };
-  interrupt_each_call(
-      do_nothing, [](GcScenario& scenario) { scenario.paused.run_gc(kContentKinds, /*cutoff_time_ms=*/1); },
-      import_objects, [](GcScenario& scenario) { EXPECT_TRUE(scenario.other.has_bundle_objects()); });
+  for (const bool has_other_run : {false, true}) {
+    const auto interrupt = [=](GcScenario& scenario) {
+      if (has_other_run)
+        scenario.other.run_gc({GarbageKind::kManifests, GarbageKind::kInventories, GarbageKind::kInterruptedRuns});
+      scenario.other.import_bundle_objects();
+    };
+    interrupt_each_call(
+        do_nothing, [](GcScenario& scenario) { scenario.paused.run_gc(kContentKinds, /*cutoff_time_ms=*/1); },
+        interrupt, expect_protected_objects);
+  }
 }
 
 TEST(GarbageCollectorTest, KeepsBundleWhenRunCrashesAtAnyCallAfterJobSucceeds) {
@@ -336,6 +408,7 @@ TEST(GarbageCollectorTest, KeepsBundleWhenRunCrashesAtAnyCallAfterJobSucceeds) {
       scenario.other.run_gc({GarbageKind::kInterruptedRuns});
       expect_retained_objects(scenario);
       EXPECT_THAT(scenario.other.store.list("gc/"), IsEmpty());
+      expect_protected_objects(scenario);
     }
   }
 }

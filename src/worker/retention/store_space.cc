@@ -1,0 +1,50 @@
+#include "worker/retention/store_space.h"
+
+#include "common/hash.h"
+#include "model/job.h"
+#include "worker/job_store/job_store.h"
+#include "worker/retention/reference_scan.h"
+#include "worker/runtime/log.h"
+
+namespace exactsplit {
+namespace {
+
+const std::string kBallastKey = "ballast";
+// The blocks of a temporary worker's lease and probes, an audit entry, the first tombstones, and their directories.
+constexpr size_t kBallastSize = size_t{256} << 10;
+
+}  // namespace
+
+void put_ballast(Store& store) {
+  try {
+    // Random bytes keep their size on a file system that compresses.
+    if (!store.probe_object(kBallastKey)) store.put_without_barrier(kBallastKey, generate_random_bytes(kBallastSize));
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) throw;
+    log_debug({}, "cannot store key={}: {}", kBallastKey, error.what());
+  }
+}
+
+GcReport free_space(Store& store, int64_t cutoff_time_ms) {
+  GcRun run(store, /*job_store=*/nullptr, {.cutoff_time_ms = cutoff_time_ms});
+  std::ignore = run.remove_own_object(kBallastKey);
+  remove_footers(run);
+  // On S3, reading an outcome takes a write. A job whose outcome has no effect only repeats the work of these plans.
+  run.process_entries(kJobPrefix, [&](const StoreEntry& entry) {
+    const std::string job_id = extract_job_id(entry.key, kJobPrefix);
+    if (is_job_id(job_id) && entry.key.starts_with(get_job_prefix(job_id) + "plans/") && run.is_old(entry) &&
+        run.store.probe_object(kOutcomePrefix + job_id))
+      run.remove_object(entry.key, GarbageKind::kLeftovers);
+  });
+  return run.get_report();
+}
+
+void remove_footers(GcRun& run) {
+  const std::string prefix = "footers/";
+  run.process_entries(prefix, [&](const StoreEntry& entry) {
+    if (is_digest(entry.key.substr(prefix.size())) && run.is_old(entry))
+      run.remove_object(entry.key, GarbageKind::kFooters);
+  });
+}
+
+}  // namespace exactsplit

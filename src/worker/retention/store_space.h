@@ -1,0 +1,18 @@
+#pragma once
+
+#include "worker/retention/gc_run.h"
+
+// Lets `gc` start on a full store: each removal of saved data begins with a small write. The functions block.
+namespace exactsplit {
+
+// Stores the ballast, an object whose only purpose is that free_space can remove it. Ignores a full store.
+void put_ballast(Store& store);
+
+// Removes, without any write, the ballast and what can be recomputed: footers, and plans of ended jobs, that precede
+// `cutoff_time_ms`. So a wrong cutoff costs only time. Throws as the store does.
+GcReport free_space(Store& store, int64_t cutoff_time_ms);
+
+// Removes the old objects of the cache of Parquet footers. Throws as the store does.
+void remove_footers(GcRun& run);
+
+}  // namespace exactsplit

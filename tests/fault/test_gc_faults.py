@@ -1,0 +1,113 @@
+"""`gc` with a wrong clock, on a full volume, and before a corruption."""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from deployment import Deployment
+from support.program import PROGRAM, UNSHARE, wait_until
+from test_gc import ALL_KINDS, export_bundle, finish_job, run_gc
+
+DAY_SECONDS = 86400
+INCLUDE_OPTIONS = [f"--include={kind}" for kind in ALL_KINDS]
+# Replaces the store "$0" with a copy on a volume of 8 MiB, and executes the other arguments.
+MOUNT_SCRIPT = 'cp -a "$0" "$0.copy" && mount -t tmpfs -o size=8m none "$0" && cp -a "$0.copy/." "$0" && exec "$@"'
+
+
+@pytest.fixture(scope="module")
+def clock_library(tmp_path_factory):
+    path = tmp_path_factory.mktemp("library") / "clock_offset.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", path, Path(__file__).with_name("clock_offset.c")], check=True)
+    return path
+
+
+def list_files(directory):
+    return {path for path in directory.rglob("*") if path.is_file() and path.parent.name not in ("leases", "active")}
+
+
+@pytest.mark.parametrize(("saver_days", "collector_days"), [(-31, 0), (0, 31), (-31, 31)])
+def test_wrong_clock_of_a_worker_makes_nothing_old(tmp_path, clock_library, saver_days, collector_days):
+    with Deployment(tmp_path) as deployment:
+        saver, collector = (
+            deployment.start_worker(
+                launcher=["env", f"LD_PRELOAD={clock_library}", f"CLOCK_OFFSET_SECONDS={days * DAY_SECONDS}"]
+            )
+            for days in (saver_days, collector_days)
+        )
+        job = deployment.generate_job()
+        saver.run_job(job, worker_count=1)
+        saver.request_document("/v1/inventories", {"job": deployment.generate_job(row_count=100)})
+        report = collector.request_document(
+            "/v1/gc", {"older_than_ms": 30_000 * DAY_SECONDS, "include": ALL_KINDS, "dry_run": False}
+        )
+        assert report["removed"] == {}
+        assert abs(report["cutoff_time_ms"] / 1000 + 30 * DAY_SECONDS - time.time()) < 3600
+        assert ["ahead of the store's" in text for text in report["warnings"]] == [True] * (collector_days != 0)
+
+
+def test_old_modification_times_make_no_job_old(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        status = finish_job(worker, deployment.generate_job(), "new")
+        wait_until(lambda: not any(deployment.store.glob("active/*")))
+        for path in list_files(deployment.store):
+            os.utime(path, (0, 0))
+        assert run_gc(deployment, worker, kinds=ALL_KINDS, age="30d") == {}
+        export_bundle(deployment, worker, status["id"])
+
+
+def fill_volume(path):
+    with path.open("ab", buffering=0) as file, contextlib.suppress(OSError):
+        while True:
+            file.write(bytes(4096))
+
+
+@pytest.mark.parametrize("has_earlier_run", [False, True])
+@pytest.mark.parametrize("has_cluster", [False, True])
+def test_removes_results_from_full_volume(tmp_path, has_cluster, has_earlier_run):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        job = deployment.generate_job(row_count=8000, feature_count=30)
+        for index in range(3):
+            worker.run_job(job | {"max_bins": 4096 - index})
+        if has_earlier_run:
+            run_gc(deployment, worker)
+        worker.stop_process()
+        # The trash needs more space than the removals of small objects free.
+        assert min(path.stat().st_size for path in deployment.store.glob("manifests/*")) > 400_000
+        launcher = [*UNSHARE, "--mount", "sh", "-c", MOUNT_SCRIPT, deployment.store]
+        arguments = ["gc", "--older-than", "1ms", "--json", "--timeout", "60s", *INCLUDE_OPTIONS]
+        if has_cluster:
+            worker = deployment.start_worker(launcher=launcher)
+            fill_volume(Path(f"/proc/{worker.process.pid}/root{deployment.store}/other.log"))
+            planned_report = json.loads(deployment.read_output(*arguments, "--dry-run", "--cluster", worker.address))
+            assert planned_report["removed"]["manifests"]["count"] == 3
+            output = deployment.read_output(*arguments, "--cluster", worker.address)
+            assert shutil.disk_usage(f"/proc/{worker.process.pid}/root{deployment.store}").free > 2_000_000
+        else:
+            script = 'cat /dev/zero > "$0/other.log"; exec "$@"'
+            command = [*launcher, "sh", "-c", script, deployment.store, PROGRAM, *arguments]
+            output = subprocess.check_output([*command, "--store", deployment.store], env=deployment.environment)
+        counts = {kind: totals["count"] for kind, totals in json.loads(output)["removed"].items()}
+        assert (counts["succeeded-jobs"], counts["manifests"]) == (3, 3)
+
+
+@pytest.mark.parametrize("pattern", ["manifests/*", "inventories/*"])
+@pytest.mark.parametrize("prefix", ["", "outcomes/objects/"])
+def test_bundle_survives_one_corrupt_object_after_gc(tmp_path, prefix, pattern):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        job_id = finish_job(worker, deployment.generate_job(), "kept")["id"]
+        bundle = export_bundle(deployment, worker, job_id).read_bytes()
+        run_gc(deployment, worker, kinds=["manifests", "inventories"])
+        worker.stop_process()
+        (path,) = deployment.store.glob(prefix + pattern)
+        content = bytearray(path.read_bytes())
+        content[len(content) // 2] ^= 4
+        path.write_bytes(content)
+        assert export_bundle(deployment, deployment.start_worker(), job_id).read_bytes() == bundle
