@@ -112,8 +112,6 @@ void check_sum_settings(const JsonField& root, const Settings& settings) {
   for (const auto& field : {root.find_member("weight_column"), find_treatment_member(root, "propensity_column")}) {
     if (field) check_factor_column(*field, settings);
   }
-  if (!settings.treatment.check_columns.empty())
-    root.get_member("treatment").get_member("check_columns").throw_invalid(fmt::format("excludes {}", kSumKeys));
   if (const auto version = root.find_member("fingerprint_version"); version && version->get_json() == 1)
     version->throw_unexpected(fmt::format("2, because version 1 does not cover {}", kSumKeys));
   if (settings.tree) check_criterion(root, settings);

@@ -84,7 +84,7 @@ def test_invalid_cell_is_refused_unless_its_row_is_filtered(cluster, tmp_path, c
         ({"outcome": OUTCOME | {"resolution": 0}}, "$.outcome.resolution"),
         (LABEL_MEMBERS, "$.treatment.costs"),
         ({"treatment": {"costs": {"c": 1}}}, "$.treatment.costs"),
-        ({"treatment": {"check_columns": ["weight"]}}, "$.treatment.check_columns"),
+        ({"treatment": {"check_columns": ["profit"]}}, "$.treatment.check_columns"),
         ({"treatment": {"propensity_column": "x"}}, "$.treatment.propensity_column"),
         ({"weight_column": "propensity"}, "$.weight_column"),
         ({"weight_column": "profit"}, "$.weight_column"),

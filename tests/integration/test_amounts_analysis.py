@@ -198,7 +198,8 @@ def test_rows_that_give_no_estimate_are_refused(policy_path, tmp_path, command, 
 @pytest.mark.parametrize(
     ("options", "expected_text"),
     [
-        (ROLES[:-1], 'treatment assignment depends on column "propensity", "z"'),
+        (ROLES[:-1], 'depends on column "propensity", which also predicts'),
+        ([*ROLES[:-1], "--weight=weight"], 'treatment assignment depends on column "propensity", "z"'),
         (ROLES[:2], 'may include a cost of treatment "a"'),
         ([*ROLES, "--cost=c=1"], 'unknown or duplicate treatment "c"'),
         ([*ROLES, "--cost=a=1"], "once for each treatment"),
@@ -259,6 +260,7 @@ def test_init_drafts_each_role(tmp_path, has_outcome):
     job = json.loads(process.stdout)
     assert job["features"] == ["channel", "x", "z"] and job["weight_column"] == "weight"
     costs = {"costs": {"a": "15", "b": "12.5"}} if has_outcome else {}
+    assert job["treatment"].pop("check_columns") == ["id"]
     assert job["treatment"] == {"column": "offer", "values": TREATMENTS, "propensity_column": "propensity"} | costs
     assert job.get("outcome") == (OUTCOME if has_outcome else None)
     (tmp_path / "job.json").write_text(process.stdout)

@@ -184,9 +184,6 @@ void draft_features(ClusterClient& client, const InitOptions& options, nlohmann:
     job["features"] = selection.get_candidates();
     selection.add_features(compute_json_result(client, {.kind = "profile", .job = job}), draft);
   }
-  // A job with sums checks only its features and scores.
-  if (draft.contains("treatment") && !options.roles.build_parameters().empty())
-    draft["treatment"].erase("check_columns");
   fmt::print(stderr, "{}", selection.describe_skipped_columns());
   if (!draft.contains("features")) throw_refused("cannot draft a job: the input has no usable feature column");
   if (!features.missing_values.empty()) draft["missing_values"]["*"] = features.missing_values;

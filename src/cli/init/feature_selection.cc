@@ -49,6 +49,15 @@ bool contains_name(const std::vector<std::string>& names, const std::string& nam
       message);
 }
 
+// Returns whether the rows are about one for each combination of the label, the treatment and the other columns, as
+// after a GROUP BY. `combination_count` includes the values of `column`.
+bool resembles_group_size(const ColumnStatistics& column, double combination_count, uint64_t row_count) {
+  constexpr double kMinFilledShare = 0.9;
+  const double filled_share =
+      static_cast<double>(row_count) * static_cast<double>(column.distinct_count) / combination_count;
+  return column.may_count_rows(row_count) && filled_share >= kMinFilledShare && filled_share <= 1;
+}
+
 [[noreturn]] void throw_unusable_strata(const std::string& name, std::string_view content) {
   throw_refused(
       "cannot use --strata {}: it holds {}. A policy refuses rows of a new stratum, such as a later date; select a "
@@ -100,6 +109,8 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
   double stratum_agreement = 0;
   std::vector<ColumnStatistics> columns = parse_column_statistics(profile);
   const bool has_height = std::ranges::any_of(columns, &ColumnStatistics::has_height_name);
+  double combination_count = kLabelCount * (job.contains("treatment") ? job["treatment"]["values"].size() : 1);
+  for (const ColumnStatistics& column : columns) combination_count *= std::max<double>(1, column.distinct_count);
   for (ColumnStatistics& column : columns) {
     column.has_leading_zeros |= zero_padded_columns_.contains(column.name);
     column.has_date_type = date_typed_columns_.contains(column.name);
@@ -115,11 +126,13 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
     if (is_excluded) continue;
     const uint64_t row_count = profile.at("row_count");
     const bool has_defect = !column.find_defect(row_count).empty();
-    if (!has_defect && column.resembles_row_weight(row_count, has_height) &&
-        !contains_name(options_.included_columns, column.name) &&
+    const bool may_be_weight = column.resembles_row_weight(row_count, has_height) ||
+                               resembles_group_size(column, combination_count, row_count);
+    if (!has_defect && may_be_weight && !contains_name(options_.included_columns, column.name) &&
         !contains_name(options_.categorical_columns, column.name)) {
       throw_refused(
-          "cannot draft a job: column {} resembles a sampling weight, but a job counts every row once, so its rates "
+          "cannot draft a job: column {} resembles a sampling weight or a count of rows, but a job counts every row "
+          "once, so its rates "
           "would be those of the sample; pass --weight if it is one, --exclude to accept that, "
           "--after if the column records an outcome, or --include if it is a feature",
           quote_text(column.name));
@@ -143,6 +156,11 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
     }
   }
   if (!unreadable_columns.empty()) throw_unreadable_numbers(unreadable_columns);
+  // Training would refuse these columns.
+  for (const ColumnStatistics& column : possible_identifiers) {
+    if (options_.has_independent_rows && shows_dependent_rows(column, stratum_agreement))
+      check_columns_.erase(column.name);
+  }
   if (job.contains("treatment") && !check_columns_.empty()) job["treatment"]["check_columns"] = check_columns_;
   if (!options_.has_independent_rows && options_.subject_column.empty())
     check_independent_rows(possible_identifiers, stratum_agreement);

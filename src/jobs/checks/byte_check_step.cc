@@ -4,7 +4,9 @@
 
 #include "input/dataset.h"
 #include "jobs/checks/byte_groupings.h"
+#include "jobs/checks/weight_check_step.h"
 #include "model/job.h"
+#include "scoring/randomization/confounding.h"
 #include "step/known_results.h"
 
 namespace exactsplit {
@@ -14,7 +16,8 @@ namespace {
 constexpr int kColumnShift = 8;
 constexpr int kStratumShift = 40;
 
-// One tile for each column, or for some of its byte positions if the strata and classes are many.
+// One tile for each column, or for some of its byte positions if the strata and classes are many. A group has level
+// counts, or in a job with weights weight counters, whose totals follow the counters of the groupings.
 class ByteCheckStep final : public Step {
  public:
   ByteCheckStep(const JobContext& context, const ColumnScan& scan, std::span<const ColumnFindings> findings,
@@ -23,13 +26,15 @@ class ByteCheckStep final : public Step {
         scan_(scan),
         findings_(findings),
         progress_(progress),
-        class_count_(context.job->settings.get_class_count()) {
-    const uint32_t max_position_count = ByteGroupings::get_max_position_count(scan.totals.size());
+        has_weights_(context.job->settings.has_weights()),
+        code_count_(scan.totals.size() / (has_weights_ ? scan.check.levels.get_level_count() : 1)),
+        counter_count_(code_count_ * (has_weights_ ? kWeightCounterCount : 1)) {
+    const uint32_t max_position_count = ByteGroupings::get_max_position_count(counter_count_);
     for (const uint32_t index : context.dataset->sort_by_storage_order(scan.check.column_names)) {
       const uint32_t byte_count = findings[index].checked_byte_count;
       for (uint32_t position = 0; position < byte_count; position += max_position_count) {
         const Range positions{position, std::min(byte_count, position + max_position_count)};
-        tiles_.push_back({index, position, ByteGroupings(scan.totals.size(), positions, findings[index].text_edges)});
+        tiles_.push_back({index, position, ByteGroupings(counter_count_, positions, findings[index].text_edges)});
       }
     }
   }
@@ -45,12 +50,29 @@ class ByteCheckStep final : public Step {
     const ByteTile& tile = tiles_[task.tile_index];
     const std::string& name = scan_.check.column_names[tile.column_index];
     ByteCounter counter(tile.groupings, context_.dataset->get_cell_rules(name).type.kind == TypeKind::kText);
-    CellTally tally(counter, {.code_count = static_cast<uint16_t>(scan_.totals.size()),
+    CellTally tally(counter, {.code_count = static_cast<uint16_t>(code_count_),
                               .max_number_count = SIZE_MAX,
-                              .needs_digits = findings_[tile.column_index].has_large_numbers});
-    tally_shard(context_, name, shard, *scan_.get_row_codes(context_, shard, /*has_training_rows=*/false), tally);
-    const std::span<const uint32_t> counters = counter.get_counters();
-    return encode_counters({counters.begin(), counters.end()});
+                              .needs_digits = findings_[tile.column_index].has_large_numbers,
+                              .has_weights = has_weights_});
+    const auto codes = scan_.get_row_codes(context_, shard, /*has_training_rows=*/false);
+    if (!has_weights_) {
+      tally.set_rows(*codes);
+      tally_shard(context_, name, shard, tally);
+      return encode_counters(counter.take_counters());
+    }
+    const auto weights = ColumnScan::get_row_weights(context_, shard);
+    const auto level_count = static_cast<uint16_t>(scan_.check.levels.get_level_count());
+    std::vector<uint16_t> treatment_codes(codes->size());
+    Counters totals(counter_count_ + kWeightCounterCount);
+    for (size_t row = 0; row < codes->size(); ++row) {
+      treatment_codes[row] = (*codes)[row] / level_count;
+      add_weight_counters((*weights)[row], &totals[treatment_codes[row] * kWeightCounterCount]);
+    }
+    tally.set_rows(treatment_codes, *weights);
+    tally_shard(context_, name, shard, tally);
+    Counters counters = counter.take_counters();
+    counters.insert(counters.end(), totals.begin(), totals.end() - kWeightCounterCount);
+    return encode_counters(counters);
   }
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
@@ -64,12 +86,14 @@ class ByteCheckStep final : public Step {
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
     const ByteTile& tile = tiles_[task.tile_index];
     const Counters counters = sum_encoded_counters(partials);
+    const CountSpan totals = has_weights_ ? CountSpan(counters).last(counter_count_) : scan_.totals;
+    const size_t stratum_size = counter_count_ / scan_.check.strata.size();
     for (uint64_t stratum_index = 0; stratum_index < scan_.check.strata.size(); ++stratum_index) {
-      const size_t counter_index = stratum_index * class_count_;
-      const double excess = tile.groupings.compute_max_excess(
-          counters, counter_index, CountSpan(scan_.totals).subspan(counter_index, class_count_),
-          context_.job->settings.treatment.design_effect,
-          /*checks_prefixes=*/!findings_[tile.column_index].is_randomization_unit);
+      const size_t counter_index = stratum_index * stratum_size;
+      const double excess =
+          tile.groupings.compute_max_excess(counters, counter_index, totals.subspan(counter_index, stratum_size),
+                                            std::bind_front(&ByteCheckStep::compute_excess, this),
+                                            /*checks_prefixes=*/!findings_[tile.column_index].is_randomization_unit);
       if (excess == 0) continue;
       ByteWriter writer;
       writer.write_fixed(excess);
@@ -89,11 +113,26 @@ class ByteCheckStep final : public Step {
     ByteGroupings groupings;
   };
 
+  // With weights, it is 1 for any imbalance.
+  [[nodiscard]] double compute_excess(std::span<const ClassCounts> groups) const {
+    const Settings& settings = context_.job->settings;
+    if (!has_weights_) {
+      return compute_confounding_excess(groups, settings.treatment.design_effect, scan_.check.levels)
+          .value_or(0)
+          .get_d();
+    }
+    std::vector<Totals> totals(groups.size());
+    std::ranges::transform(groups, totals.begin(), read_weight_counters);
+    return are_weights_unbalanced(settings, totals) ? 1 : 0;
+  }
+
   const JobContext& context_;
   const ColumnScan& scan_;
   std::span<const ColumnFindings> findings_;
   ProgressRange progress_;
-  size_t class_count_;
+  bool has_weights_;
+  size_t code_count_;
+  size_t counter_count_;  // Of a group.
   std::vector<ByteTile> tiles_;
 };
 

@@ -11,9 +11,8 @@
 
 #include "input/cells/date_text.h"
 #include "input/cells/value_text.h"
-#include "jobs/checks/cell_keys.h"
-#include "jobs/checks/column_check_step.h"
-#include "scoring/randomization/confounding.h"
+#include "jobs/checks/column_check.h"
+#include "jobs/inspect/cell_keys.h"
 
 namespace exactsplit {
 namespace {
@@ -21,7 +20,7 @@ namespace {
 constexpr size_t kMaxPrefixGroupCount = 1024;
 constexpr size_t kMaxByteGroupCount = 256;
 constexpr size_t kMaxGroupingCounterCount = size_t{1} << 16;
-// As 64-bit sums, they fit in kMaxUnchargedScratchBytes.
+// They fit in kMaxUnchargedScratchBytes.
 constexpr size_t kMaxTaskCounterCount = size_t{1} << 19;
 
 }  // namespace
@@ -29,7 +28,8 @@ constexpr size_t kMaxTaskCounterCount = size_t{1} << 19;
 ByteGroupings::ByteGroupings(size_t counter_count, Range positions, std::span<const std::string> text_edges)
     : counter_count_(counter_count),
       positions_(positions),
-      prefix_group_count_(std::min(kMaxPrefixGroupCount, std::bit_floor(kMaxGroupingCounterCount / counter_count))),
+      prefix_group_count_(
+          std::clamp<size_t>(std::bit_floor(kMaxGroupingCounterCount / counter_count), 2, kMaxPrefixGroupCount)),
       byte_group_count_(std::min(kMaxByteGroupCount, prefix_group_count_)),
       position_stride_((2 * byte_group_count_ + prefix_group_count_) * counter_count),
       range_group_count_(positions.begin == 0 ? std::min<size_t>(kCheckedRangeCount, byte_group_count_) : 0),
@@ -42,7 +42,7 @@ uint32_t ByteGroupings::get_max_position_count(size_t counter_count) {
 
 template <bool kCountsLastBytes>
 void ByteGroupings::count_text(std::string_view text, std::span<const CodeCount> counts,
-                               std::span<uint32_t> counters) const {
+                               std::span<uint64_t> counters) const {
   const size_t end_position = std::min<size_t>(positions_.end, text.size());
   if (end_position <= positions_.begin) return;
   const size_t byte_mask = byte_group_count_ - 1;
@@ -57,9 +57,9 @@ void ByteGroupings::count_text(std::string_view text, std::span<const CodeCount>
     const auto first_byte = static_cast<uint8_t>(text[position]);
     const auto last_byte = static_cast<uint8_t>(text[text.size() - 1 - position]);
     hash_byte(first_byte);
-    uint32_t* const first_group = &counters[offset + (first_byte & byte_mask) * counter_count_];
-    uint32_t* const last_group = &counters[offset + (byte_group_count_ + (last_byte & byte_mask)) * counter_count_];
-    uint32_t* const prefix_group = &counters[offset + (2 * byte_group_count_ + (hash >> hash_shift)) * counter_count_];
+    uint64_t* const first_group = &counters[offset + (first_byte & byte_mask) * counter_count_];
+    uint64_t* const last_group = &counters[offset + (byte_group_count_ + (last_byte & byte_mask)) * counter_count_];
+    uint64_t* const prefix_group = &counters[offset + (2 * byte_group_count_ + (hash >> hash_shift)) * counter_count_];
     for (const auto [code, row_count] : counts) {
       first_group[code] += row_count;
       if constexpr (kCountsLastBytes) last_group[code] += row_count;
@@ -69,7 +69,7 @@ void ByteGroupings::count_text(std::string_view text, std::span<const CodeCount>
 }
 
 void ByteGroupings::count_range(std::string_view text, std::span<const CodeCount> counts,
-                                std::span<uint32_t> counters) const {
+                                std::span<uint64_t> counters) const {
   if (text_edges_.empty()) return;
   const size_t range_index = std::ranges::upper_bound(text_edges_, text, std::less()) - text_edges_.begin();
   const size_t group_index = range_index * range_group_count_ / kCheckedRangeCount;
@@ -78,7 +78,8 @@ void ByteGroupings::count_range(std::string_view text, std::span<const CodeCount
 }
 
 double ByteGroupings::compute_max_excess(std::span<const uint64_t> counters, size_t counter_index, CountSpan totals,
-                                         const Rational& design_effect, bool checks_prefixes) const {
+                                         const std::function<double(std::span<const ClassCounts>)>& compute_excess,
+                                         bool checks_prefixes) const {
   double max_excess = 0;
   const auto check_grouping = [&](size_t offset, size_t group_count) {
     std::vector<ClassCounts> groups = {{totals.begin(), totals.end()}};
@@ -88,8 +89,7 @@ double ByteGroupings::compute_max_excess(std::span<const uint64_t> counters, siz
       std::ranges::transform(groups.front(), counts, groups.front().begin(), std::minus());
       groups.emplace_back(counts.begin(), counts.end());
     }
-    if (const std::optional<Rational> excess = compute_confounding_excess(groups, design_effect))
-      max_excess = std::max(max_excess, excess->get_d());
+    max_excess = std::max(max_excess, compute_excess(groups));
   };
   const size_t byte_counter_count = byte_group_count_ * counter_count_;
   for (size_t offset = 0; offset < get_range_offset(); offset += position_stride_) {
@@ -113,7 +113,7 @@ void ByteCounter::add_number(double number, std::span<const CodeCount> counts) {
   }
 }
 
-void ByteCounter::count_time(Timestamp time, std::span<const CodeCount> counts) {
+void ByteCounter::add_time(Timestamp time, std::span<const CodeCount> counts) {
   const std::chrono::sys_time<std::chrono::hours> hour{std::chrono::hours(count_whole_hours(time))};
   const auto day = std::chrono::floor<std::chrono::days>(hour);
   const std::chrono::year_month_day date(day);
@@ -146,7 +146,7 @@ void ByteCounter::add_text(std::string_view text, char decimal_separator, std::s
       if (std::abs(*number) >= kMinRoundedInteger) return groupings_.count_text(text, counts, counters_);
       return add_number(*number, counts);
     }
-    if (const std::optional<Timestamp> time = parse_timestamp(text)) return count_time(*time, counts);
+    if (const std::optional<Timestamp> time = parse_timestamp(text)) return add_time(*time, counts);
   }
   groupings_.count_text(text, counts, counters_);
   groupings_.count_range(text, counts, counters_);

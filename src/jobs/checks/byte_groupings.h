@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -35,14 +36,15 @@ class ByteGroupings {
 
   // Adds `counts`, whose codes are counter indices, to each group of `text`. `counters` has get_size() elements.
   template <bool kCountsLastBytes = true>
-  void count_text(std::string_view text, std::span<const CodeCount> counts, std::span<uint32_t> counters) const;
+  void count_text(std::string_view text, std::span<const CodeCount> counts, std::span<uint64_t> counters) const;
   // The same for its range.
-  void count_range(std::string_view text, std::span<const CodeCount> counts, std::span<uint32_t> counters) const;
+  void count_range(std::string_view text, std::span<const CodeCount> counts, std::span<uint64_t> counters) const;
 
-  // Returns the greatest excess of a confounded grouping, or 0. The class counts of one stratum begin at
+  // Returns the greatest result of `compute_excess` for the groups of a grouping. The counters of one stratum begin at
   // `counter_index`, and `totals` are those of all of its rows. Those whose text ends before a position are one group.
   [[nodiscard]] double compute_max_excess(std::span<const uint64_t> counters, size_t counter_index, CountSpan totals,
-                                          const Rational& design_effect, bool checks_prefixes) const;
+                                          const std::function<double(std::span<const ClassCounts>)>& compute_excess,
+                                          bool checks_prefixes) const;
 
  private:
   [[nodiscard]] size_t get_range_offset() const { return positions_.size() * position_stride_; }
@@ -66,16 +68,14 @@ class ByteCounter final : public TallyConsumer {
 
   void add_number(double number, std::span<const CodeCount> counts) override;
   void add_text(std::string_view text, char decimal_separator, std::span<const CodeCount> counts) override;
-  void add_time(Timestamp time, uint16_t code) override { count_time(time, {{{code, 1}}}); }
+  void add_time(Timestamp time, std::span<const CodeCount> counts) override;
 
-  [[nodiscard]] std::span<const uint32_t> get_counters() const { return counters_; }
+  [[nodiscard]] std::vector<uint64_t> take_counters() { return std::move(counters_); }
 
  private:
-  void count_time(Timestamp time, std::span<const CodeCount> counts);
-
   const ByteGroupings& groupings_;
   bool is_declared_text_;
-  std::vector<uint32_t> counters_;
+  std::vector<uint64_t> counters_;
 };
 
 }  // namespace exactsplit

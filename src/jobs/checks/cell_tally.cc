@@ -11,7 +11,7 @@ namespace exactsplit {
 namespace {
 
 // These bound the memory of one table to about 2 MiB.
-constexpr size_t kMaxCounterCount = size_t{1} << 18;
+constexpr size_t kMaxCounterCount = size_t{1} << 17;
 constexpr size_t kMaxEntryCount = size_t{1} << 14;
 constexpr size_t kMaxTextBytes = size_t{1} << 19;
 
@@ -35,7 +35,7 @@ void TallyConsumer::add_numbers(NumericBatch numbers, std::span<const uint16_t> 
   std::visit(add_batch, numbers);
 }
 
-uint32_t* CellTally::CountTable::add_entry() {
+uint64_t* CellTally::CountTable::add_entry() {
   row_counts.resize(std::max(row_counts.size(), stride) + stride);
   return &row_counts[row_counts.size() - stride];
 }
@@ -44,8 +44,8 @@ void CellTally::CountTable::drain_entries(const auto& visit_entry) {
   std::vector<CodeCount> counts(stride);
   for (size_t entry = 1; entry * stride < row_counts.size(); ++entry) {
     size_t count = 0;
-    for (size_t code = 0; code + 1 < stride; ++code) {
-      counts[count] = {static_cast<uint16_t>(code), row_counts[entry * stride + code]};
+    for (size_t code = 0; code + skipped_count < stride; ++code) {
+      counts[count] = {static_cast<uint32_t>(code), row_counts[entry * stride + code]};
       count += counts[count].row_count > 0;
     }
     if (count > 0) visit_entry(entry, std::span<const CodeCount>(counts).first(count));
@@ -56,17 +56,27 @@ void CellTally::CountTable::drain_entries(const auto& visit_entry) {
 CellTally::CellTally(TallyConsumer& consumer, Options options)
     : consumer_(consumer),
       options_(options),
-      max_entry_count_(std::min(kMaxEntryCount, kMaxCounterCount / (options.code_count + 1))),
+      code_width_(options.has_weights ? kWeightCounterCount : 1),
+      max_entry_count_(std::min(kMaxEntryCount, kMaxCounterCount / (code_width_ * (options.code_count + 1)))),
       number_bits_({kAbsentNumberBits}),
-      number_counts_{options.code_count + size_t{1}},
-      text_counts_{options.code_count + size_t{1}} {
+      number_counts_{code_width_ * (options.code_count + 1), code_width_},
+      text_counts_{code_width_ * (options.code_count + 1), code_width_} {
   options_.max_number_count = std::min(options.max_number_count, max_entry_count_);
 }
 
-std::span<const uint16_t> CellTally::take_codes(size_t row_count) {
-  if (counted_row_count_ + row_count > UINT32_MAX) flush_counts();
-  counted_row_count_ += row_count;
-  return std::exchange(codes_, codes_.subspan(row_count)).first(row_count);
+inline void CellTally::count_row(size_t row, uint64_t* counters) const {
+  if (options_.has_weights) {
+    add_weight_counters(weights_[row], counters + codes_[row] * kWeightCounterCount);
+  } else {
+    ++counters[codes_[row]];
+  }
+}
+
+std::span<const CodeCount> CellTally::list_row_counts(size_t row) {
+  const auto counters = get_weight_counters(options_.has_weights ? weights_[row] : 1);
+  for (size_t index = 0; index < code_width_; ++index)
+    row_counts_[index] = {static_cast<uint32_t>(codes_[row] * code_width_ + index), counters[index]};
+  return std::span(row_counts_).first(code_width_);
 }
 
 void CellTally::flush_counts() {
@@ -76,17 +86,16 @@ void CellTally::flush_counts() {
   });
   number_bits_.resize(1);
   number_slots_.clear();
-  counted_row_count_ = 0;
 }
 
 void CellTally::append_timestamps(std::span<const std::optional<Timestamp>> values) {
-  for (size_t row = 0; const uint16_t code : take_codes(values.size())) {
-    const std::optional<Timestamp>& time = values[row++];
-    if (code == options_.code_count) continue;
+  for (const std::optional<Timestamp>& time : values) {
+    const size_t row = row_index_++;
+    if (codes_[row] == options_.code_count) continue;
     if (time) {
-      consumer_.add_time(*time, code);
+      consumer_.add_time(*time, list_row_counts(row));
     } else {
-      consumer_.add_number(NAN, {{{code, 1}}});
+      consumer_.add_number(NAN, list_row_counts(row));
     }
   }
 }
@@ -104,7 +113,8 @@ uint16_t CellTally::find_or_add_number(uint64_t bits) {
 }
 
 template <typename Number>
-void CellTally::count_numbers(std::span<const Number> numbers, std::span<const uint16_t> codes) {
+void CellTally::count_numbers(std::span<const Number> numbers, size_t first_row) {
+  const std::span<const uint16_t> codes = codes_.subspan(first_row);
   number_slots_.resize(std::bit_ceil(kSlotsPerNumber * options_.max_number_count));
   const uint16_t* const slots = number_slots_.data();
   const size_t slot_mask = number_slots_.size() - 1;
@@ -117,13 +127,17 @@ void CellTally::count_numbers(std::span<const Number> numbers, std::span<const u
     size_t entry = slots[get_first_slot(bits, slot_mask)];
     if (number_bits_[entry] != bits) [[unlikely]] {
       entry = find_or_add_number(bits);
+      if (entry == 0 && options_.has_weights) {
+        if (codes[row] != options_.code_count) consumer_.add_number(numbers[row], list_row_counts(first_row + row));
+        continue;
+      }
       if (entry == 0) {
         rare_numbers[rare_count] = numbers[row];
         rare_codes[rare_count++] = codes[row];
         continue;
       }
     }
-    ++number_counts_.row_counts[entry * stride + codes[row]];
+    count_row(first_row + row, &number_counts_.row_counts[entry * stride]);
   }
   if (rare_count == 0) return;
   consumer_.add_numbers(std::span<const Number>(rare_numbers.data(), rare_count), {rare_codes.data(), rare_count},
@@ -135,11 +149,11 @@ void CellTally::append_numbers(NumericBatch values) {
   const auto append_batch = [this](auto numbers) {
     for (size_t offset = 0; offset < numbers.size(); offset += kMaxBatchRows) {
       const auto batch = numbers.subspan(offset, std::min(kMaxBatchRows, numbers.size() - offset));
-      const std::span<const uint16_t> codes = take_codes(batch.size());
+      const size_t first_row = std::exchange(row_index_, row_index_ + batch.size());
       if (counts_numbers_) {
-        count_numbers(batch, codes);
+        count_numbers(batch, first_row);
       } else {
-        consumer_.add_numbers(batch, codes, options_.code_count);
+        consumer_.add_numbers(batch, codes_.subspan(first_row, batch.size()), options_.code_count);
       }
     }
   };
@@ -163,27 +177,27 @@ void CellTally::set_dictionary(std::span<const std::string_view> texts, char dec
   text_entries_.resize(texts.size());
 }
 
-void CellTally::count_new_text(uint32_t index, uint16_t code) {
-  if (code == options_.code_count) return;
+void CellTally::count_new_text(uint32_t index, size_t row) {
+  if (codes_[row] == options_.code_count) return;
   const std::string_view text = trim_text(dictionary_[index]);
   if (is_dictionary_new_ || text.size() > kMaxTextBytes)
-    return consumer_.add_text(text, decimal_separator_, {{{code, 1}}});
+    return consumer_.add_text(text, decimal_separator_, list_row_counts(row));
   if (texts_.size() == max_entry_count_ || text_bytes_ + text.size() > kMaxTextBytes) flush_texts();
   texts_.emplace_back(index, text);
   text_bytes_ += text.size();
   text_entries_[index] = texts_.size();
-  ++text_counts_.add_entry()[code];
+  count_row(row, text_counts_.add_entry());
 }
 
 void CellTally::append_indices(std::span<const uint32_t> indices) {
-  const std::span<const uint16_t> codes = take_codes(indices.size());
+  const size_t first_row = std::exchange(row_index_, row_index_ + indices.size());
   // Texts that are not stored in a dictionary arrive as one that serves a single call, with an entry for each row.
   is_dictionary_new_ = is_dictionary_new_ && dictionary_.size() >= indices.size();
   for (size_t row = 0; row < indices.size(); ++row) {
     if (const size_t entry = text_entries_[indices[row]]; entry != 0) {
-      ++text_counts_.row_counts[entry * text_counts_.stride + codes[row]];
+      count_row(first_row + row, &text_counts_.row_counts[entry * text_counts_.stride]);
     } else {
-      count_new_text(indices[row], codes[row]);
+      count_new_text(indices[row], first_row + row);
     }
   }
   is_dictionary_new_ = false;

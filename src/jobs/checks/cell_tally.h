@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -8,13 +9,15 @@
 #include <vector>
 
 #include "input/cells/column_sink.h"
+#include "jobs/checks/weight_counters.h"
 
 namespace exactsplit {
 
-// The number of rows that have one value and one row code.
+// The number of rows that have one value and one row code. In a tally with weights, a row code c has the
+// kWeightCounterCount codes from c * kWeightCounterCount on, whose counts are its weight counters.
 struct CodeCount {
-  uint16_t code = 0;
-  uint32_t row_count = 0;
+  uint32_t code = 0;
+  uint64_t row_count = 0;
 };
 
 // Receives a column's cells in any order, and a value any number of times. Its sums must depend on neither.
@@ -26,7 +29,7 @@ class TallyConsumer {
   virtual void add_number(double number, std::span<const CodeCount> counts) = 0;
   // `text` is trimmed.
   virtual void add_text(std::string_view text, char decimal_separator, std::span<const CodeCount> counts) = 0;
-  virtual void add_time(Timestamp time, uint16_t code) = 0;
+  virtual void add_time(Timestamp time, std::span<const CodeCount> counts) = 0;
   // Takes up to kMaxBatchRows rows, of which those with `skipped_code` must be ignored. Calls add_number by default.
   virtual void add_numbers(NumericBatch numbers, std::span<const uint16_t> codes, uint16_t skipped_code);
 };
@@ -39,13 +42,19 @@ class CellTally final : public ColumnSink {
     uint16_t code_count = 0;      // A row with this code is skipped, and no code is greater.
     size_t max_number_count = 0;  // Of the distinct numbers that are counted here.
     bool needs_digits = false;    // Whether a number that float64 may round must arrive as a text.
+    bool has_weights = false;
   };
 
   // `consumer` must outlive the tally.
   CellTally(TallyConsumer& consumer, Options options);
 
-  // Sets the codes of the rows that are appended next. They must stay valid until then.
-  void set_row_codes(std::span<const uint16_t> codes) { codes_ = codes; }
+  // Sets the codes and, if has_weights, the weights of the rows that are appended next. They must stay valid until
+  // then.
+  void set_rows(std::span<const uint16_t> codes, std::span<const uint32_t> weights = {}) {
+    codes_ = codes;
+    weights_ = weights;
+    row_index_ = 0;
+  }
   // Passes all counted rows to the consumer.
   void flush_counts();
 
@@ -58,30 +67,38 @@ class CellTally final : public ColumnSink {
   void append_indices(std::span<const uint32_t> indices) override;
 
  private:
-  // One counter for each code of each entry. Entries are numbered from 1.
+  // The counters of each code of each entry, of which the last `skipped_count` are ignored. Entries are numbered
+  // from 1.
   struct CountTable {
     size_t stride = 0;
-    std::vector<uint32_t> row_counts;
+    size_t skipped_count = 0;
+    std::vector<uint64_t> row_counts;
 
     // Returns the counters of the new entry.
-    uint32_t* add_entry();
+    uint64_t* add_entry();
     // Calls visit_entry(entry number, counts) for each entry with rows that are not skipped, and removes all entries.
     void drain_entries(const auto& visit_entry);
   };
 
-  std::span<const uint16_t> take_codes(size_t row_count);
+  // These take the index of a row in codes_.
+  void count_row(size_t row, uint64_t* counters) const;
+  // The result is valid until the next call.
+  std::span<const CodeCount> list_row_counts(size_t row);
   template <typename Number>
-  void count_numbers(std::span<const Number> numbers, std::span<const uint16_t> codes);
+  void count_numbers(std::span<const Number> numbers, size_t first_row);
   // Returns the entry number, or 0 if the number is new and the table is full.
   uint16_t find_or_add_number(uint64_t bits);
-  void count_new_text(uint32_t index, uint16_t code);
+  void count_new_text(uint32_t index, size_t row);
   void flush_texts();
 
   TallyConsumer& consumer_;
   Options options_;
+  size_t code_width_;  // The counters of one row code.
   size_t max_entry_count_;
   std::span<const uint16_t> codes_;
-  uint64_t counted_row_count_ = 0;  // Since the last flush.
+  std::span<const uint32_t> weights_;
+  size_t row_index_ = 0;  // Of the next appended row.
+  std::array<CodeCount, kWeightCounterCount> row_counts_;
 
   bool counts_numbers_ = true;          // Until most rows of a batch find no entry.
   std::vector<uint16_t> number_slots_;  // A hash table of entry numbers. 0 is an empty slot.

@@ -19,6 +19,16 @@ namespace {
 constexpr std::string_view kDeclarationAdvice =
     "pass --exclude COLUMN, or list it in treatment.after_columns when training";
 
+// The attributes of a repeated customer repeat too, so the most probable identifier comes first.
+std::pair<bool, double> compute_rank(const ColumnFindings& column) {
+  return {column.has_fractions, column.rows_per_unit};
+}
+
+// An allocation that varies between values also makes their rows agree, but is reported as confounding.
+bool has_units(const ColumnFindings& column) {
+  return column.rows_per_unit > 0 && (column.is_randomization_unit || !column.is_confounded());
+}
+
 class FindingsText {
  public:
   FindingsText(const ColumnCheck& check, size_t required_count, std::span<const ColumnFindings> findings)
@@ -40,13 +50,19 @@ class FindingsText {
         format_allocation_advice(stratum.has_value(), {worst.has_times, worst.range}));
   }
 
+  [[nodiscard]] std::string describe_dependent_training_rows() const {
+    const std::vector<size_t> indices = select_columns(has_units, compute_rank);
+    if (indices.empty()) return "";
+    return fmt::format(
+        "cannot estimate uplift: {}, which share their treatment and have correlated outcomes, but every test assumes "
+        "independent rows, so the tree would fit noise{}\nset treatment.subject_column to the column that identifies "
+        "the customer or other unit, or keep one row for each\nif the rows are independent nevertheless, remove the "
+        "column from treatment.check_columns\n",
+        describe_repetition(check_.column_names[indices.front()], findings_[indices.front()].rows_per_unit),
+        describe_other_columns(indices));
+  }
+
   [[nodiscard]] std::string describe_dependent_rows() const {
-    // The attributes of a repeated customer repeat too, so the most probable identifier comes first.
-    const auto compute_rank = [](const auto& column) { return std::pair(column.has_fractions, column.rows_per_unit); };
-    // An allocation that varies between values also makes their rows agree, but is reported as confounding.
-    const auto has_units = [](const ColumnFindings& column) {
-      return column.rows_per_unit > 0 && (column.is_randomization_unit || !column.is_confounded());
-    };
     if (const std::vector<size_t> indices = select_columns(has_units, compute_rank); !indices.empty()) {
       return describe_units(
           indices, describe_repetition(check_.column_names[indices.front()], findings_[indices.front()].rows_per_unit),
@@ -65,13 +81,13 @@ class FindingsText {
 
  private:
   // Returns the indices of the matching columns, by ascending rank and then by name.
-  [[nodiscard]] std::vector<size_t> select_columns(const auto& matches, const auto& compute_rank) const {
+  [[nodiscard]] std::vector<size_t> select_columns(const auto& matches, const auto& get_rank) const {
     std::vector<size_t> indices;
     for (size_t index = 0; index < findings_.size(); ++index) {
       if (std::invoke(matches, findings_[index])) indices.push_back(index);
     }
     std::ranges::sort(indices, {}, [&](size_t index) {
-      return std::pair(compute_rank(findings_[index]), std::string_view(check_.column_names[index]));
+      return std::pair(get_rank(findings_[index]), std::string_view(check_.column_names[index]));
     });
     return indices;
   }
@@ -99,7 +115,7 @@ class FindingsText {
   [[nodiscard]] std::string describe_units(const std::vector<size_t>& indices, std::string_view finding,
                                            std::string_view remedy) const {
     return fmt::format(
-        "cannot estimate uplift: {}, which share their treatment and have correlated labels, but every interval "
+        "cannot estimate uplift: {}, which share their treatment and have correlated outcomes, but every interval "
         "assumes independent rows{}\n{}\n{}\nif the rows are independent nevertheless, pass --independent-rows\n",
         finding, describe_other_columns(indices), remedy, advise_declaration(indices, "records the treatment"));
   }
@@ -126,6 +142,10 @@ void check_column_findings(const ColumnCheck& check, size_t required_count, std:
 
 void check_dependent_rows(const ColumnCheck& check, size_t required_count, std::span<const ColumnFindings> findings) {
   refuse_findings(FindingsText(check, required_count, findings).describe_dependent_rows());
+}
+
+void check_dependent_training_rows(const ColumnCheck& check, std::span<const ColumnFindings> findings) {
+  refuse_findings(FindingsText(check, findings.size(), findings).describe_dependent_training_rows());
 }
 
 }  // namespace exactsplit

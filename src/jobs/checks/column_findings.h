@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "jobs/checks/column_check_step.h"
+#include "jobs/checks/column_check.h"
 
 namespace exactsplit {
 
-// What the checks of an evaluation found in one column.
+// What the checks of a job found in one column.
 struct ColumnFindings {
   // Positive if the column is confounded. The next three members then describe the first stratum in which it is.
   double excess = 0;
@@ -18,7 +18,7 @@ struct ColumnFindings {
   bool has_times = false;  // With `range`, a RangeAdvice.
   std::string range;
 
-  // Positive if the evaluated rows of a value share their treatment and have correlated labels.
+  // Positive if the evaluated rows of a value share their treatment and have correlated outcomes.
   double rows_per_unit = 0;
   // Whether those rows nearly always share their treatment. The groupings that separate single values then only find
   // the same again, so they are skipped.
@@ -44,5 +44,8 @@ void check_column_findings(const ColumnCheck& check, size_t required_count, std:
 
 // The same for dependent rows alone.
 void check_dependent_rows(const ColumnCheck& check, size_t required_count, std::span<const ColumnFindings> findings);
+
+// The same for the treatment.check_columns of a training job.
+void check_dependent_training_rows(const ColumnCheck& check, std::span<const ColumnFindings> findings);
 
 }  // namespace exactsplit

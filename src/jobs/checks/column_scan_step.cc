@@ -12,8 +12,11 @@
 #include "jobs/checks/constant_allocation.h"
 #include "jobs/checks/joint_scorer.h"
 #include "jobs/inspect/repeated_rows.h"
+#include "jobs/policy/row_chunks.h"
+#include "jobs/reuse/cached_step.h"
 #include "model/job.h"
 #include "scoring/randomization/confounding.h"
+#include "shard/amount_reader.h"
 #include "shard/row_classes.h"
 #include "step/known_results.h"
 
@@ -22,6 +25,9 @@ namespace {
 
 // Plus a column index: the key of its findings.
 constexpr uint64_t kFirstFindingsKey = uint64_t{1} << 32;
+
+// Each level needs its own counters. Six explain over 90% of the variance of normal and of lognormal amounts.
+constexpr size_t kMaxLevelCount = 6;
 
 // Beyond this many distinct numbers, counting by value is no faster than scan_numbers.
 constexpr size_t kMaxTalliedNumberCount = 1024;
@@ -32,9 +38,31 @@ ResultEntries create_entries(uint32_t column_index, ColumnResults results) {
 
 CacheKey get_results_key(const std::string& column_digest) { return {"passed-column/" + column_digest}; }
 
-RowCodeLayout get_code_layout(const JobContext& context, const ColumnScan& scan, bool has_training_rows) {
-  return {static_cast<uint16_t>(context.job->settings.get_class_count()), static_cast<uint16_t>(scan.totals.size()),
+RowCodeLayout get_code_layout(const ColumnScan& scan, bool has_training_rows) {
+  return {static_cast<uint16_t>(scan.get_level_totals().get_stratum_size()), static_cast<uint16_t>(scan.totals.size()),
           has_training_rows};
+}
+
+// Returns the index of each row's treatment and level, or kFilteredRowClass.
+std::shared_ptr<const RowClasses> get_level_classes(const JobContext& context, const ColumnScan& scan, RowRange shard) {
+  auto classes = get_row_classes(context, shard);
+  if (!scan.amount_ranges) return classes;
+  auto level_classes = std::make_shared<RowClasses>(scan.amount_ranges->list_row_ranges(context, shard));
+  const size_t level_count = scan.check.levels.get_level_count();
+  std::ranges::transform(*classes, *level_classes, level_classes->begin(), [=](uint8_t row_class, uint8_t level) {
+    return row_class == kFilteredRowClass ? row_class : get_class_treatment(row_class) * level_count + level;
+  });
+  return level_classes;
+}
+
+// Returns a digest of what decides the rows' codes, other than the rows and their classes.
+std::string describe_codes(const JobContext& context, const ColumnScan& scan) {
+  ByteWriter writer;
+  writer.write_string(context.job->settings.treatment.strata.value_or(""));
+  writer.write_varint(scan.check.strata.size());
+  for (const auto& stratum : scan.check.strata) writer.write_string(stratum.value_or(""));
+  for (const CellKey edge : scan.amount_ranges.value_or(AmountRanges()).edges) writer.write_fixed(edge);
+  return compute_sha256(writer.take_bytes());
 }
 
 // Sums one column over all shards of a task, so that its samples fill only once.
@@ -64,7 +92,7 @@ class SummaryBuilder final : public PartialBuilder {
  private:
   void read_shard(const std::string& name, RowRange shard) {
     if (!summary_) summary_ = ColumnSummary{scan_.check.create_histogram(context_)};
-    const RowCodeLayout layout = get_code_layout(context_, scan_, scan_.training_context.has_value());
+    const RowCodeLayout layout = get_code_layout(scan_, scan_.training_context.has_value());
     const auto codes = scan_.get_row_codes(context_, shard, layout.has_training_rows);
     using enum ColumnSummarizer::Cells;
     for (const ColumnSummarizer::Cells cells : {kAll, kLargeNumbers}) {
@@ -72,7 +100,8 @@ class SummaryBuilder final : public PartialBuilder {
       ColumnSummarizer summarizer(*summary_, layout, cells,
                                   context_.dataset->get_cell_rules(name).type.kind == TypeKind::kText);
       CellTally tally(summarizer, {layout.get_skipped_code(), kMaxTalliedNumberCount, cells == kLargeNumbers});
-      tally_shard(context_, name, shard, *codes, tally);
+      tally.set_rows(*codes);
+      tally_shard(context_, name, shard, tally);
     }
   }
 
@@ -135,9 +164,10 @@ class ColumnScanStep final : public Step {
       : context_(context),
         scan_(scan),
         progress_(progress),
-        class_count_(context.job->settings.get_class_count()),
         column_indices_(context.dataset->sort_by_storage_order(scan.check.column_names)),
-        stratum_agreement_(compute_stratum_agreement(scan.totals, class_count_)) {}
+        stratum_agreement_(compute_stratum_agreement(scan.check.levels.convert_to_classes(scan.totals),
+                                                     context.job->settings.get_class_count())),
+        cache_prefix_("summaries/" + compute_class_rules_digest(context) + describe_codes(context, scan)) {}
 
   [[nodiscard]] StepLayout get_layout() const override {
     StepLayout layout{.phase = "confounding", .progress_begin = progress_.begin, .progress_end = progress_.end};
@@ -150,14 +180,21 @@ class ColumnScanStep final : public Step {
   }
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
-    return create_builder(task)->add_shard(shard, {}).value();
+    return *context_.cache->find_or_create_object<const Bytes>(get_cache_key(task.tile_index, shard), [&] {
+      const auto partial = std::make_shared<const Bytes>(
+          SummaryBuilder(context_, scan_, column_indices_[task.tile_index]).add_shard(shard, {}).value());
+      return SizedObject<const Bytes>{partial, partial->capacity()};
+    });
   }
 
+  // Training checks few columns, and keeps each shard's summary for a later job with further files.
   std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) override {
+    if (scan_.is_training) return Step::create_builder(task);
     return std::make_unique<SummaryBuilder>(context_, scan_, column_indices_[task.tile_index]);
   }
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
+    if (scan_.is_training && context_.cache->find_object<const Bytes>(get_cache_key(tile_index, shard))) return {};
     return {{get_column_name(tile_index), shard}};
   }
 
@@ -168,16 +205,16 @@ class ColumnScanStep final : public Step {
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
     ColumnSummary summary = sum_partials(partials);
     const std::vector<KeyBin> bins = summary.histogram.list_bins();
-    const RepetitionStatistics statistics = summary.evaluated_sample.compute_statistics();
-    ColumnFindings findings = check_repetition(get_column_name(task.tile_index), summary, statistics);
+    const RepetitionStatistics statistics = summary.evaluated_sample.compute_statistics(scan_.check.levels);
+    ColumnFindings findings = check_repetition(summary, statistics);
     check_bins(get_column_name(task.tile_index), bins, findings);
-    if (!findings.is_confounded()) {
+    if (!findings.is_confounded() || context_.job->settings.has_weights()) {
       findings.checked_byte_count = count_checked_bytes(bins, summary, statistics.value_count);
       findings.text_edges = summary.text_sample.list_edges(kCheckedRangeCount);
     }
-    return {.entries = create_entries(
-                column_indices_[task.tile_index],
-                {encode_findings(findings), summarize_column_effects(scan_.totals, class_count_, bins)})};
+    return {.entries =
+                create_entries(column_indices_[task.tile_index],
+                               {encode_findings(findings), summarize_column_effects(scan_.get_level_totals(), bins)})};
   }
 
   [[nodiscard]] std::optional<ResultEntries> find_known_result(uint32_t tile_index) const {
@@ -190,13 +227,18 @@ class ColumnScanStep final : public Step {
     return scan_.check.column_names[column_indices_[tile_index]];
   }
 
+  [[nodiscard]] CacheKey get_cache_key(uint32_t tile_index, RowRange shard) const {
+    return {fmt::format("{}/{}/{}", cache_prefix_, context_.dataset->identify_rows(shard)->digest,
+                        context_.dataset->encode_column_rules(get_column_name(tile_index), /*has_categories=*/true))};
+  }
+
   [[nodiscard]] ColumnSummary sum_partials(std::span<const ByteView> partials) const {
     ColumnSummary summary{scan_.check.create_histogram(context_)};
     for (const ByteView partial : partials) summary.add_encoded_summary(partial);
     return summary;
   }
 
-  [[nodiscard]] ColumnFindings check_repetition(const std::string& column_name, const ColumnSummary& summary,
+  [[nodiscard]] ColumnFindings check_repetition(const ColumnSummary& summary,
                                                 const RepetitionStatistics& statistics) const {
     const bool has_units = has_correlated_units(statistics, stratum_agreement_);
     const TreatmentSettings& treatment = context_.job->settings.treatment;
@@ -205,23 +247,26 @@ class ColumnScanStep final : public Step {
         treatment.subject_column && !exceeds_design_effect(statistics, treatment.design_effect.get_d());
     return {.rows_per_unit = has_units && !is_covered ? statistics.get_rows_per_value() : 0,
             .is_randomization_unit = has_units && has_shared_treatments(statistics, stratum_agreement_.mean),
-            .has_training_units = treatment.subject_column.value_or(column_name) == column_name &&
-                                  has_correlated_units(summary.holdout_sample.compute_statistics(), stratum_agreement_),
+            // SubjectOverlap looks for declared subjects.
+            .has_training_units =
+                !treatment.subject_column &&
+                has_correlated_units(summary.holdout_sample.compute_statistics(scan_.check.levels), stratum_agreement_),
             .has_fractions = summary.forms.fraction_count > 0,
             .has_large_numbers = summary.forms.has_large_numbers()};
   }
 
   void check_bins(const std::string& column_name, const std::vector<KeyBin>& bins, ColumnFindings& findings) const {
-    // The ranges of numbers and of times, and the missing cells.
-    constexpr size_t kMaxCoarseGroupCount = 2 * kCheckedRangeCount + 1;
     const Rational& design_effect = context_.job->settings.treatment.design_effect;
+    const OutcomeLevels& levels = scan_.check.levels;
     for (uint32_t stratum_index = 0; stratum_index < scan_.check.strata.size(); ++stratum_index) {
-      const std::vector<KeyBin> stratum_bins = scan_.check.select_stratum_bins(bins, stratum_index);
+      std::vector<KeyBin> stratum_bins = scan_.check.select_stratum_bins(bins, stratum_index);
       const std::vector<ClassCounts> groups = find_confounded_grouping(
-          stratum_bins, design_effect, findings.is_randomization_unit ? kMaxCoarseGroupCount : SIZE_MAX);
+          stratum_bins, design_effect, levels,
+          findings.is_randomization_unit && !scan_.is_training ? kMaxCoarseGroupCount : SIZE_MAX);
       if (groups.empty()) continue;
+      for (KeyBin& bin : stratum_bins) bin.counters = levels.convert_to_classes(bin.counters);
       const RangeAdvice advice = find_constant_allocation(column_name, stratum_bins);
-      findings.excess = compute_confounding_excess(groups, design_effect).value().get_d();
+      findings.excess = compute_confounding_excess(groups, design_effect, levels).value().get_d();
       findings.stratum_index = stratum_index;
       findings.has_times = advice.has_times;
       findings.range = advice.range;
@@ -232,21 +277,53 @@ class ColumnScanStep final : public Step {
   const JobContext& context_;
   const ColumnScan& scan_;
   ProgressRange progress_;
-  size_t class_count_;
   std::vector<uint32_t> column_indices_;  // By tile.
   StratumAgreement stratum_agreement_;
+  std::string cache_prefix_;
 };
 
 }  // namespace
+
+bool ColumnScan::needs_level_step(const JobContext& context) const {
+  return context.job->settings.has_outcome() && !has_level_totals;
+}
+
+std::unique_ptr<Step> ColumnScan::create_level_step(const JobContext& context, double progress) const {
+  if (!needs_level_step(context)) return nullptr;
+  if (!amount_ranges) return AmountDistribution::create_step(context, progress);
+  const auto count_shard = [this, &context](RowRange shard) {
+    Counters counters(totals.size());
+    const auto codes = get_row_codes(context, shard, /*has_training_rows=*/false);
+    for (const uint16_t code : *codes) {
+      if (code < counters.size()) ++counters[code];
+    }
+    return counters;
+  };
+  return create_cached_step(std::make_unique<CounterStep>("amounts", ProgressRange{progress, progress}, count_shard),
+                            context, compute_row_class_digest(context) + describe_codes(context, *this));
+}
+
+void ColumnScan::apply_level_decision(const JobContext& context, const ResultEntries& decision) {
+  if (amount_ranges) {
+    totals = CounterStep::read_decision(decision);
+    has_level_totals = true;
+    return;
+  }
+  const size_t treatment_count = context.job->settings.get_treatment_count();
+  const AmountDistribution distribution(decision);
+  amount_ranges = distribution.select_ranges(std::min(kMaxLevelCount, kMaxClassCount / treatment_count));
+  check.levels = distribution.compute_levels(*amount_ranges);
+  totals.assign(check.strata.size() * treatment_count * check.levels.get_level_count(), 0);
+}
 
 void ColumnScan::identify_rows(const JobContext& context) {
   ByteWriter writer;
   writer.write_string(compute_row_class_digest(context));
   writer.write_string(training_context ? compute_row_class_digest(*training_context) : "");
-  writer.write_string(context.job->settings.treatment.strata.value_or(""));
+  writer.write_fixed(is_training);
   writer.write_string(context.job->settings.treatment.subject_column.value_or(""));
   writer.write_string(format_rational(context.job->settings.treatment.design_effect));
-  for (const auto& stratum : check.strata) writer.write_string(stratum.value_or(""));
+  writer.write_string(describe_codes(context, *this));
   rows_digest = compute_sha256(writer.take_bytes());
 }
 
@@ -260,9 +337,10 @@ std::shared_ptr<const std::vector<uint16_t>> ColumnScan::get_row_codes(const Job
   using Codes = const std::vector<uint16_t>;
   const CacheKey key{fmt::format("row-codes/{}/{}-{}", has_training_rows, shard.begin, shard.end), CacheScope::kJob};
   return context.cache->find_or_create_object<Codes>(key, [&] {
-    const RowCodeLayout layout = get_code_layout(context, *this, has_training_rows);
-    const auto classes = get_row_classes(context, shard);
-    const auto training_classes = has_training_rows ? get_row_classes(training_context.value(), shard) : nullptr;
+    const RowCodeLayout layout = get_code_layout(*this, has_training_rows);
+    const auto classes = get_level_classes(context, *this, shard);
+    const auto training_classes =
+        has_training_rows ? get_level_classes(training_context.value(), *this, shard) : nullptr;
     const std::vector<uint8_t> stratum_indices = check.list_stratum_indices(context, shard);
     const auto codes = std::make_shared<std::vector<uint16_t>>(shard.size(), layout.get_skipped_code());
     for (size_t row = 0; row < codes->size(); ++row) {
@@ -273,6 +351,20 @@ std::shared_ptr<const std::vector<uint16_t>> ColumnScan::get_row_codes(const Job
       }
     }
     return SizedObject<Codes>{codes, std::span(*codes).size_bytes()};
+  });
+}
+
+std::shared_ptr<const std::vector<uint32_t>> ColumnScan::get_row_weights(const JobContext& context, RowRange shard) {
+  using Weights = const std::vector<uint32_t>;
+  const CacheKey key{fmt::format("row-weights/{}/{}-{}", compute_row_class_digest(context), shard.begin, shard.end)};
+  return context.cache->find_or_create_object<Weights>(key, [&] {
+    const auto weights = std::make_shared<std::vector<uint32_t>>(shard.size());
+    visit_classified_chunks(context, shard, context.job->settings.list_summed_columns(),
+                            [&](RowRange rows, std::span<const uint8_t> classes) {
+                              std::ranges::copy(read_chunk_amounts(context, rows, classes).weights,
+                                                weights->data() + (rows.begin - shard.begin));
+                            });
+    return SizedObject<Weights>{weights, std::span(*weights).size_bytes()};
   });
 }
 
@@ -289,9 +381,7 @@ std::shared_ptr<const ColumnResults> ColumnScan::find_passed_column(const JobCon
   return context.cache->find_object<const ColumnResults>(get_results_key(identify_column(context, column_index)));
 }
 
-void tally_shard(const JobContext& context, const std::string& column_name, RowRange shard,
-                 std::span<const uint16_t> codes, CellTally& tally) {
-  tally.set_row_codes(codes);
+void tally_shard(const JobContext& context, const std::string& column_name, RowRange shard, CellTally& tally) {
   context.dataset->read_cells(column_name, shard, tally, ignore_filtered_rows(context, shard, shard));
   tally.flush_counts();
 }
@@ -300,6 +390,12 @@ std::unique_ptr<Step> create_column_scan_step(const JobContext& context, const C
                                               ProgressRange progress) {
   if (scan.check.column_names.empty()) return nullptr;
   auto step = std::make_unique<ColumnScanStep>(context, scan, progress);
+  if (scan.is_training) {
+    Bytes description;
+    for (size_t index = 0; index < scan.check.column_names.size(); ++index)
+      description += scan.identify_column(context, index);
+    return create_cached_step(std::move(step), context, description);
+  }
   KnownResultLookup find_result = std::bind_front(&ColumnScanStep::find_known_result, step.get());
   return skip_known_tiles(std::move(step), std::move(find_result));
 }

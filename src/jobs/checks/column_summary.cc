@@ -93,10 +93,10 @@ void ColumnSummarizer::add_text(std::string_view text, char decimal_separator, s
   summary_.text_sample.add_text(hash, text);
 }
 
-void ColumnSummarizer::add_time(Timestamp time, uint16_t code) {
+void ColumnSummarizer::add_time(Timestamp time, std::span<const CodeCount> counts) {
   if (cells_ == Cells::kLargeNumbers) return;
-  count_key(get_time_key(time), {{{code, 1}}});
-  sample_value(mix_bits(~static_cast<uint64_t>(time)), {{{code, 1}}});
+  count_key(get_time_key(time), counts);
+  sample_value(mix_bits(~static_cast<uint64_t>(time)), counts);
 }
 
 void ColumnSummarizer::add_numbers(NumericBatch numbers, std::span<const uint16_t> codes, uint16_t skipped_code) {

@@ -5,10 +5,10 @@
 #include <span>
 
 #include "common/bytes.h"
-#include "jobs/checks/cell_key_histogram.h"
 #include "jobs/checks/cell_tally.h"
 #include "jobs/checks/number_scan.h"
 #include "jobs/checks/text_range_sample.h"
+#include "jobs/inspect/cell_key_histogram.h"
 #include "jobs/inspect/repetition_sample.h"
 
 namespace exactsplit {
@@ -38,8 +38,8 @@ struct ColumnSummary {
   void add_encoded_summary(ByteView encoded);
 };
 
-// An evaluated row's code is the index of its stratum and class. The codes of the training rows follow, by class, and
-// then the one of all other rows.
+// An evaluated row's code is the index of its stratum and class, which here is a treatment and an outcome level. The
+// codes of the training rows follow, by class, and then the one of all other rows.
 struct RowCodeLayout {
   uint16_t class_count = 0;
   uint16_t evaluated_code_count = 0;
@@ -64,7 +64,7 @@ class ColumnSummarizer final : public TallyConsumer {
 
   void add_number(double number, std::span<const CodeCount> counts) override;
   void add_text(std::string_view text, char decimal_separator, std::span<const CodeCount> counts) override;
-  void add_time(Timestamp time, uint16_t code) override;
+  void add_time(Timestamp time, std::span<const CodeCount> counts) override;
   void add_numbers(NumericBatch numbers, std::span<const uint16_t> codes, uint16_t skipped_code) override;
 
  private:

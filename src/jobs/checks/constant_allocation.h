@@ -3,7 +3,7 @@
 #include <span>
 #include <string_view>
 
-#include "jobs/checks/cell_key_histogram.h"
+#include "jobs/inspect/cell_key_histogram.h"
 #include "scoring/randomization/advice.h"
 
 namespace exactsplit {

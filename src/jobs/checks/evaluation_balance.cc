@@ -10,6 +10,7 @@
 #include "input/dataset.h"
 #include "jobs/checks/byte_check_step.h"
 #include "jobs/checks/disjoint_filters.h"
+#include "jobs/checks/outcome_filter.h"
 #include "jobs/checks/weight_check_step.h"
 #include "jobs/policy/row_chunks.h"
 #include "model/constraint_settings.h"
@@ -25,6 +26,32 @@ namespace exactsplit {
 namespace {
 
 constexpr std::string_view kEvaluationOption = "--no-balance-check";
+
+// The rows that pass the policy's filter, and the shards in which a filter cell, or else a label or treatment, is
+// invalid.
+enum TrainingCounter : uint8_t { kTrainingRowCount, kFilterFailureCount, kClassFailureCount, kTrainingCounterCount };
+
+Counters count_training_rows(const JobContext& context, RowRange shard) {
+  Counters counters(kTrainingCounterCount);
+  const auto try_count_rows = [&](TrainingCounter failure_counter, const auto& classify_rows) {
+    try {
+      const std::shared_ptr<const RowClasses> classes = classify_rows();
+      counters[kTrainingRowCount] = classes->size() - std::ranges::count(*classes, kFilteredRowClass);
+      return true;
+    } catch (const Error& error) {
+      if (error.get_kind() != ErrorKind::kRefused) throw;
+      ++counters[failure_counter];
+      return false;
+    }
+  };
+  if (try_count_rows(kClassFailureCount, [&] { return get_row_classes(context, shard); })) return counters;
+  try_count_rows(kFilterFailureCount, [&] {
+    const auto classes = std::make_shared<RowClasses>(shard.size());
+    mark_filtered_rows(context, shard, *classes);
+    return classes;
+  });
+  return counters;
+}
 
 }  // namespace
 
@@ -83,6 +110,7 @@ std::unique_ptr<Step> EvaluationBalance::create_stratum_step(SpellingVariants sp
 }
 
 void EvaluationBalance::apply_schema_decision(const ResultEntries& decision, std::span<const Policy* const> policies) {
+  check_outcome_filter(context_.job->settings, scan_.totals, kEvaluationOption);
   std::set<std::string> required_names;
   std::set<std::string> other_names;
   for (const Policy* policy : policies) {
@@ -97,12 +125,20 @@ void EvaluationBalance::apply_schema_decision(const ResultEntries& decision, std
   }
   for (const FilterCondition& condition : context_.job->settings.filter) {
     other_names.insert(condition.column);
-    if (!options_.excluded_columns.contains(condition.column)) continue;
+    // A label that --outcome replaces was recorded after the treatment too.
+    const bool is_replaced_label = condition.column != context_.job->settings.label.column &&
+                                   std::ranges::any_of(policies, [&](const Policy* policy) {
+                                     return policy->settings.label.column == condition.column;
+                                   });
+    if (!is_replaced_label && !options_.excluded_columns.contains(condition.column)) continue;
     throw_refused(
-        "cannot estimate uplift: the filter uses column {}, which treatment.after_columns or --exclude declares as "
-        "recorded after the treatment, so the selected rows are not randomized; remove that condition ({} skips this "
+        "cannot estimate uplift: the filter uses column {}, which {} "
+        "after the treatment, so the selected rows are not randomized; remove that condition ({} skips this "
         "check)",
-        quote_text(condition.column), kEvaluationOption);
+        quote_text(condition.column),
+        is_replaced_label ? "is the policy's label and so was recorded"
+                          : "treatment.after_columns or --exclude declares as recorded",
+        kEvaluationOption);
   }
 
   const InputSchema schema = read_schema_decision(decision);
@@ -142,68 +178,94 @@ void EvaluationBalance::apply_schema_decision(const ResultEntries& decision, std
   std::ranges::for_each(std::views::keys(schema), add_column);
 }
 
-std::unique_ptr<Step> EvaluationBalance::create_training_count_step(ProgressRange progress) {
-  if (options_.has_independent_rows || !are_filters_disjoint(policy_.settings, context_.job->settings)) return nullptr;
+std::unique_ptr<Step> EvaluationBalance::create_training_count_step(const Policy& policy, ProgressRange progress) {
+  if (options_.has_independent_rows || !are_filters_disjoint(policy.settings, context_.job->settings)) return nullptr;
   Job job = *context_.job;
-  job.settings.filter = policy_.settings.filter;
-  JobContext* training_context = &scan_.training_context.emplace(context_);
-  training_context->kind.clear();  // With the default traits, its classes make no read skip a row group.
+  job.settings.filter = policy.settings.filter;
+  JobContext* training_context = &training_context_.emplace(context_);
+  training_context->traits = {};  // Its classes then make no read skip a row group.
   training_context->job = std::make_shared<const Job>(std::move(job));
-  return std::make_unique<CounterStep>("confounding", progress, [training_context](RowRange shard) {
-    try {
-      const auto classes = get_row_classes(*training_context, shard);
-      return Counters{classes->size() - std::ranges::count(*classes, kFilteredRowClass), 0};
-    } catch (const Error& error) {
-      // The training rows were valid, so these are other rows.
-      if (error.get_kind() != ErrorKind::kRefused) throw;
-      return Counters{0, 1};
-    }
-  });
+  return std::make_unique<CounterStep>("confounding", progress,
+                                       std::bind_front(count_training_rows, std::cref(*training_context)));
 }
 
+// Training refuses invalid cells, so rows that have some are not all training rows. The result's "training_overlap"
+// then says that the holdout is not verified.
 void EvaluationBalance::apply_training_count_decision(const ResultEntries& decision) {
-  if (CounterStep::read_decision(decision) != Counters{policy_.row_count, 0}) scan_.training_context.reset();
+  const Counters counters = CounterStep::read_decision(decision);
+  if (counters[kTrainingRowCount] == 0 || counters[kFilterFailureCount] > 0) return;
+  if (context_.job->settings.treatment.subject_column) {
+    overlap_.emplace(context_, training_context_.value());
+  } else if (counters[kClassFailureCount] == 0) {
+    scan_.training_context = training_context_;
+  }
+}
+
+std::unique_ptr<Step> EvaluationBalance::create_overlap_step(double progress) const {
+  return overlap_ ? overlap_->create_step(progress) : nullptr;
+}
+
+std::unique_ptr<Step> EvaluationBalance::create_level_step(double progress) const {
+  return scan_.create_level_step(context_, progress);
 }
 
 std::unique_ptr<Step> EvaluationBalance::create_scan_step(ProgressRange progress) {
   scan_.identify_rows(context_);
-  if (context_.job->settings.sums && options_.has_independent_rows) return nullptr;
   return create_column_scan_step(context_, scan_, progress);
 }
 
 void EvaluationBalance::apply_scan_decision(const ResultEntries& decision) {
   results_ = read_column_scan_decision(decision);
   for (const ColumnResults& column : results_) findings_.push_back(decode_findings(column.findings));
-  if (context_.job->settings.sums) {
-    keep_passed_columns();
-    return check_dependent_rows(scan_.check, scan_.required_count, findings_);
-  }
   if (scan_.named_count > 1) scorer_.emplace(context_, scan_, results_);
-  if (std::ranges::none_of(findings_, &ColumnFindings::checked_byte_count)) check_findings();
+  if (!context_.job->settings.has_weights()) return check_findings(/*has_checked_bytes=*/false);
+  if (!options_.has_independent_rows) check_dependent_rows(scan_.check, scan_.required_count, findings_);
+}
+
+std::unique_ptr<Step> EvaluationBalance::create_weight_step(ProgressRange progress) const {
+  if (!context_.job->settings.has_weights()) return nullptr;
+  return create_weight_check_step(context_, scan_, progress, findings_);
+}
+
+void EvaluationBalance::apply_weight_decision(const ResultEntries& decision) {
+  keep_weight_check_decision(context_, scan_, decision);
+  for (size_t index = 0; index < findings_.size(); ++index) {
+    findings_[index].excess = decision.contains(index) ? 1 : 0;
+    if (decision.contains(index)) findings_[index].checked_byte_count = 0;
+  }
+  check_findings(/*has_checked_bytes=*/false);
 }
 
 std::unique_ptr<Step> EvaluationBalance::create_byte_step(ProgressRange progress) const {
-  if (context_.job->settings.sums) return nullptr;
   return create_byte_check_step(context_, scan_, findings_, progress);
 }
 
 void EvaluationBalance::apply_byte_decision(const ResultEntries& decision) {
   apply_byte_check_decision(decision, findings_);
-  check_findings();
+  check_findings(/*has_checked_bytes=*/true);
 }
 
-// With sums, the byte step does not run, and a confounded column is no finding.
-void EvaluationBalance::keep_passed_columns() {
+void EvaluationBalance::check_findings(bool has_checked_bytes) {
+  if (!has_checked_bytes && std::ranges::any_of(findings_, &ColumnFindings::checked_byte_count)) return;
+  std::vector<std::string> confounded_names;
+  bool has_optional_column = false;
   for (size_t index = 0; index < results_.size(); ++index) {
-    if (context_.job->settings.sums || !findings_[index].is_confounded())
+    if (findings_[index].is_confounded()) {
+      confounded_names.push_back(quote_text(scan_.check.column_names[index]));
+      has_optional_column = index >= scan_.required_count;
+    } else {
       scan_.keep_passed_column(context_, index, std::move(results_[index]));
+    }
   }
   results_ = {};
-}
-
-void EvaluationBalance::check_findings() {
-  keep_passed_columns();
-  check_column_findings(scan_.check, scan_.required_count, findings_, options_.has_independent_rows);
+  if (!context_.job->settings.has_weights())
+    return check_column_findings(scan_.check, scan_.required_count, findings_, options_.has_independent_rows);
+  if (confounded_names.empty()) return;
+  throw_unbalanced_weights(context_.job->settings, fmt::format("column {}", fmt::join(confounded_names, ", ")),
+                           has_optional_column
+                               ? "; if a column was recorded after the treatment, pass --exclude COLUMN, "
+                                 "or list it in treatment.after_columns when training"
+                               : "");
 }
 
 std::unique_ptr<Step> EvaluationBalance::create_joint_step(ProgressRange progress) const {
@@ -213,33 +275,21 @@ std::unique_ptr<Step> EvaluationBalance::create_joint_step(ProgressRange progres
 void EvaluationBalance::apply_joint_decision(const ResultEntries& decision) {
   const std::optional<JointImbalance> imbalance = scorer_.value().apply_decision(decision);
   if (!imbalance) return;
-  const std::string finding =
-      imbalance->treatment
-          ? fmt::format("a {} positive rate for the rows of treatment {} than for those of the control",
-                        imbalance->z_score > 0 ? "higher" : "lower",
-                        quote_text(policy_.settings.treatment.values[*imbalance->treatment]))
-          : "the label and which rows are in the control";
+  const Settings& settings = context_.job->settings;
+  const std::optional<size_t> leading_index = scorer_->find_leading_column(*imbalance);
+  if (!leading_index)
+    throw_unbalanced_weights(settings, fmt::format("the {} checked columns together", scan_.named_count));
+  const std::string finding = imbalance->treatment
+                                  ? fmt::format("a {} {} for the rows of treatment {} than for those of the control",
+                                                imbalance->z_score > 0 ? "higher" : "lower",
+                                                settings.has_outcome() ? "outcome" : "positive rate",
+                                                quote_text(policy_.settings.treatment.values[*imbalance->treatment]))
+                                  : "the label and which rows are in the control";
   throw_refused(
       "cannot estimate uplift: treatment assignment depends on the {} checked columns together: they predict {} "
-      "(z={:.1f}); {} ({} skips this check)",
-      scan_.named_count, finding, imbalance->z_score,
+      "(z={:.1f}), most of all column {}; {} ({} skips this check)",
+      scan_.named_count, finding, imbalance->z_score, quote_text(scan_.check.column_names[*leading_index]),
       format_randomization_advice(policy_.settings.treatment.strata.has_value()), kEvaluationOption);
-}
-
-std::unique_ptr<Step> EvaluationBalance::create_weight_step(ProgressRange progress) const {
-  return context_.job->settings.sums ? create_weight_check_step(context_, scan_, progress) : nullptr;
-}
-
-void EvaluationBalance::apply_weight_decision(const ResultEntries& decision) const {
-  keep_weight_check_decision(context_, scan_, decision);
-  std::vector<std::string> names;
-  for (const auto& [index, entry] : decision) names.push_back(quote_text(scan_.check.column_names.at(index)));
-  if (names.empty()) return;
-  throw_unbalanced_weights(context_.job->settings, fmt::format("column {}", fmt::join(names, ", ")),
-                           decision.rbegin()->first < scan_.required_count
-                               ? ""
-                               : "; if a column was recorded after the treatment, pass --exclude COLUMN, or list it in "
-                                 "treatment.after_columns when training");
 }
 
 nlohmann::json EvaluationBalance::describe_columns() const {

@@ -5,6 +5,7 @@
 
 #include "jobs/checks/column_scan_step.h"
 #include "jobs/checks/joint_scorer.h"
+#include "jobs/checks/subject_overlap.h"
 #include "jobs/inspect/schema_step.h"
 #include "jobs/policy/decision_counts.h"
 #include "model/json_field.h"
@@ -40,16 +41,28 @@ class EvaluationBalance {
   void set_totals(Counters totals) { scan_.totals = std::move(totals); }
 
   // Selects the columns that all files have. Omits treatment.after_columns and "excluded_columns", unless they are
-  // features or scores, and throws kRefused if the job's filter uses one. `policies` are all whose value is estimated.
+  // features or scores, and throws kRefused if the job's filter uses one, or a label or outcome. `policies` are all
+  // whose value is estimated.
   void apply_schema_decision(const ResultEntries& decision, std::span<const Policy* const> policies);
 
-  // Counts the rows that the policy's own filter selects, to tell whether the input holds the training rows.
-  std::unique_ptr<Step> create_training_count_step(ProgressRange progress);
+  // Counts the rows that the filter of `policy`, the newest one, selects from the input, unless evaluated rows may pass
+  // it. They are taken for its training rows, also if their number has changed.
+  std::unique_ptr<Step> create_training_count_step(const Policy& policy, ProgressRange progress);
   void apply_training_count_decision(const ResultEntries& decision);
 
-  // These two steps check each column. Applying the decision of the last one throws kRefused if any column fails.
+  // These two repeat until they are null. The first refuses declared subjects that have training rows, and the second
+  // finds the levels of an outcome.
+  [[nodiscard]] std::unique_ptr<Step> create_overlap_step(double progress) const;
+  void apply_overlap_decision(const ResultEntries& decision) { overlap_.value().apply_decision(decision); }
+  [[nodiscard]] std::unique_ptr<Step> create_level_step(double progress) const;
+  void apply_level_decision(const ResultEntries& decision) { scan_.apply_level_decision(context_, decision); }
+
+  // These three steps check each column, and applying their decisions throws kRefused if any column fails. With
+  // weights, the second replaces the first one's test for confounding.
   [[nodiscard]] std::unique_ptr<Step> create_scan_step(ProgressRange progress);
   void apply_scan_decision(const ResultEntries& decision);
+  [[nodiscard]] std::unique_ptr<Step> create_weight_step(ProgressRange progress) const;
+  void apply_weight_decision(const ResultEntries& decision);
   [[nodiscard]] std::unique_ptr<Step> create_byte_step(ProgressRange progress) const;
   void apply_byte_decision(const ResultEntries& decision);
 
@@ -57,16 +70,12 @@ class EvaluationBalance {
   [[nodiscard]] std::unique_ptr<Step> create_joint_step(ProgressRange progress) const;
   void apply_joint_decision(const ResultEntries& decision);
 
-  // With sums, this step replaces all tests for confounding of the three above. Applying its decision throws kRefused.
-  [[nodiscard]] std::unique_ptr<Step> create_weight_step(ProgressRange progress) const;
-  void apply_weight_decision(const ResultEntries& decision) const;
-
   // Returns the members "checked_columns", "excluded_columns" and "unchecked_columns" of a result.
   [[nodiscard]] nlohmann::json describe_columns() const;
 
  private:
-  void keep_passed_columns();
-  void check_findings();
+  // Does nothing while the byte step is still to run.
+  void check_findings(bool has_checked_bytes);
 
   const JobContext& context_;
   const Policy& policy_;
@@ -77,6 +86,8 @@ class EvaluationBalance {
   std::vector<ColumnResults> results_;  // Until the columns are checked.
   std::vector<ColumnFindings> findings_;
   std::optional<JointScorer> scorer_;
+  std::optional<JobContext> training_context_;
+  std::optional<SubjectOverlap> overlap_;
 };
 
 // Throws kRefused if the treatment is confounded with the `groups` of one stratum. `grouping` names them.

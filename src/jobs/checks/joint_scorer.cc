@@ -12,6 +12,7 @@
 #include "jobs/memory/memory_demand.h"
 #include "jobs/policy/decision_counts.h"
 #include "jobs/policy/row_chunks.h"
+#include "jobs/policy/sum_counters.h"
 #include "model/job.h"
 #include "shard/row_classes.h"
 #include "step/known_results.h"
@@ -54,16 +55,16 @@ std::vector<KeyBin> merge_into_effect_ranges(std::span<const KeyBin> bins, uint6
 
 }  // namespace
 
-Bytes summarize_column_effects(CountSpan totals, size_t class_count, std::span<const KeyBin> bins) {
-  const std::vector<Residuals> residuals = compute_residuals(totals, class_count);
-  const uint64_t row_count = count_rows(totals);
+Bytes summarize_column_effects(const LevelTotals& totals, std::span<const KeyBin> bins) {
+  const std::vector<Residuals> residuals = compute_residuals(totals);
+  const uint64_t row_count = count_rows(totals.counts);
   const std::vector<KeyBin> ranges = merge_into_effect_ranges(bins, row_count);
   std::vector<std::pair<CountSpan, GroupEffect>> groups;
   groups.reserve(ranges.size());
   for (const KeyBin& range : ranges)
     groups.emplace_back(range.counters, compute_group_effect(range.counters, residuals, row_count));
   ByteWriter writer;
-  for (const double difference : compute_score_differences(totals, class_count, groups)) writer.write_fixed(difference);
+  for (const double difference : compute_score_differences(totals, groups)) writer.write_fixed(difference);
   for (size_t index = 0; const auto& [counts, effect] : groups) {
     writer.write_fixed(ranges[index++].first_key);
     for (const float value : {effect.outcome, effect.propensity, effect.own_weight}) writer.write_fixed(value);
@@ -75,14 +76,15 @@ JointScorer::JointScorer(const JobContext& context, const ColumnScan& scan, std:
     : context_(context),
       scan_(scan),
       columns_(scan.named_count),
-      residuals_(compute_residuals(scan.totals, context.job->settings.get_class_count())),
+      residuals_(compute_residuals(scan.get_level_totals())),
       scales_{DBL_MIN, DBL_MIN},
       differences_(context.job->settings.get_treatment_count()) {
   MemoryDemand demand;
   for (size_t index = 0; index < columns_.size(); ++index) {
     columns_digest_ += scan.identify_column(context, index);
     ByteReader reader(results[index].effects);
-    for (double& difference : differences_) difference += reader.read_fixed<double>();
+    for (double& difference : differences_)
+      difference += columns_[index].differences.emplace_back(reader.read_fixed<double>());
     Residuals maxima;
     while (!reader.is_at_end()) {
       columns_[index].first_keys.push_back(reader.read_fixed<CellKey>());
@@ -98,9 +100,11 @@ JointScorer::JointScorer(const JobContext& context, const ColumnScan& scan, std:
     differences_[index] /= index == 0 ? scales_.propensity : scales_.outcome;
   reserve_job_memory(context, demand);
   columns_digest_ = compute_sha256(columns_digest_);
-  // Few stripes cannot be divided, and further steps would cost more than reading them.
+  // Few stripes cannot be divided, and further steps would cost more than reading them. Weighted differences need all
+  // rows.
   constexpr uint64_t kMinDividedRowCount = 4 * kMaxStripeRows;
-  if (context.dataset->get_row_count() < kMinDividedRowCount) round_index_ = kRoundEnds.size() - 1;
+  if (context.dataset->get_row_count() < kMinDividedRowCount || context.job->settings.has_weights())
+    round_index_ = kRoundEnds.size() - 1;
 }
 
 CacheKey JointScorer::get_decision_key() const {
@@ -173,28 +177,34 @@ std::vector<JointScorer::EffectVector> JointScorer::sum_effects(RowRange rows, c
 
 Counters JointScorer::count_shard(RowRange shard) const {
   const auto classes = get_row_classes(context_, shard);
-  const std::vector<uint8_t> stratum_indices = scan_.check.list_stratum_indices(context_, shard);
-  const size_t class_count = context_.job->settings.get_class_count();
+  const auto codes = scan_.get_row_codes(context_, shard, /*has_training_rows=*/false);
+  const auto weights = context_.job->settings.has_weights() ? ColumnScan::get_row_weights(context_, shard) : nullptr;
+  const size_t code_count = scan_.totals.size();
+  const size_t level_count = scan_.check.levels.get_level_count();
+  const size_t weighted_sum_count = weights ? 2 * code_count / level_count : 0;
   const auto count_chunk = [&](RowRange rows, Counters& counters) {
-    size_t offset = rows.begin - shard.begin;
+    size_t next_row = rows.begin - shard.begin;
+    SumVector weighted_sums(weighted_sum_count);
     for (const EffectVector effects :
-         sum_effects(rows, ignore_filtered_rows(std::span(*classes).subspan(offset, rows.size())))) {
+         sum_effects(rows, ignore_filtered_rows(std::span(*classes).subspan(next_row, rows.size())))) {
       const GroupEffect sum{effects[0], effects[1], effects[2]};
-      const size_t first_index = stratum_indices.empty() ? 0 : stratum_indices[offset] * class_count;
-      const uint8_t row_class = (*classes)[offset++];
-      if (row_class == kFilteredRowClass) continue;
-      const size_t index = first_index + row_class;
+      const size_t row = next_row++;
+      const size_t code = (*codes)[row];
+      if (code == code_count) continue;
       const auto add_score = [&](float effect, double residual, double scale, size_t sums_index) {
-        const double score = (effect - sum.own_weight * residual) / scale;
-        ScoreSums::add_score(static_cast<float>(score), &counters[sums_index * ScoreSums::kCounterCount]);
+        const auto score = static_cast<float>((effect - sum.own_weight * residual) / scale);
+        ScoreSums::add_score(score, &counters[sums_index * ScoreSums::kCounterCount]);
+        if (weights) ScoreSums::add_weighted_score(score, (*weights)[row], weighted_sums[sums_index / level_count]);
       };
-      add_score(sum.outcome, residuals_[index].outcome, scales_.outcome, index);
-      add_score(sum.propensity, residuals_[index].propensity, scales_.propensity, scan_.totals.size() + index);
+      add_score(sum.outcome, residuals_[code].outcome, scales_.outcome, code);
+      add_score(sum.propensity, residuals_[code].propensity, scales_.propensity, code_count + code);
     }
+    counters.resize(count_score_counters());
+    append_sum_counters(weighted_sums, counters);
   };
   return sum_chunk_counters(context_, list_round_chunks(shard),
                             std::span(scan_.check.column_names).first(columns_.size()),
-                            2 * scan_.totals.size() * ScoreSums::kCounterCount, count_chunk);
+                            count_score_counters() + weighted_sum_count * kSumCounterCount, count_chunk);
 }
 
 std::unique_ptr<Step> JointScorer::create_step(ProgressRange progress) const {
@@ -214,11 +224,22 @@ std::optional<JointImbalance> JointScorer::apply_decision(const ResultEntries& d
                                             CounterStep::get_sum(decision).size()};
   });
   accumulate_counts(CounterStep::read_decision(decision), counters_);
-  const JointSums sums{scan_.totals, context_.job->settings.get_class_count(), differences_, counters_,
-                       context_.job->settings.treatment.design_effect.get_d()};
+  SumVector weighted_sums;
+  for (const SumVector& sums : read_node_sums(std::span(counters_).subspan(count_score_counters()), 1))
+    weighted_sums.push_back(sums.front());
+  const JointSums sums{scan_.get_level_totals(), differences_, std::span(counters_).first(count_score_counters()),
+                       weighted_sums, context_.job->settings.treatment.design_effect.get_d()};
   if (++round_index_ == kRoundEnds.size()) return find_joint_imbalance(sums);
   if (proves_joint_balance(sums)) round_index_ = kRoundEnds.size();
   return std::nullopt;
+}
+
+std::optional<size_t> JointScorer::find_leading_column(const JointImbalance& imbalance) const {
+  if (context_.job->settings.has_weights()) return std::nullopt;
+  const auto compute_contribution = [&](const ColumnEffects& column) {
+    return imbalance.z_score * column.differences[imbalance.treatment.value_or(0)];
+  };
+  return std::ranges::max_element(columns_, {}, compute_contribution) - columns_.begin();
 }
 
 }  // namespace exactsplit

@@ -10,9 +10,8 @@
 
 namespace exactsplit {
 
-// Returns a column's encoded score differences and GroupEffects. `totals` are the row counts by stratum and class.
-// Thread-safe.
-Bytes summarize_column_effects(CountSpan totals, size_t class_count, std::span<const KeyBin> bins);
+// Returns a column's encoded score differences and GroupEffects. Thread-safe.
+Bytes summarize_column_effects(const LevelTotals& totals, std::span<const KeyBin> bins);
 
 // Computes the rows' scores (joint_check.h) in rounds, each on further stripes, until their sums decide the check.
 // The methods have the contracts of JobProgram.
@@ -27,6 +26,9 @@ class JointScorer {
   // Returns the result of find_joint_imbalance after the last round. Keeps the step's decision for later jobs.
   [[nodiscard]] std::optional<JointImbalance> apply_decision(const ResultEntries& decision);
 
+  // Returns the index of the column that adds the most to `imbalance`, or nothing in a job with weights.
+  [[nodiscard]] std::optional<size_t> find_leading_column(const JointImbalance& imbalance) const;
+
  private:
   // The members of a GroupEffect, as one SIMD vector.
   using EffectVector [[gnu::vector_size(16)]] = float;
@@ -34,12 +36,15 @@ class JointScorer {
   struct ColumnEffects {
     std::vector<CellKey> first_keys;  // Ascending.
     std::vector<EffectVector> groups;
+    std::vector<double> differences;
   };
 
   [[nodiscard]] CacheKey get_decision_key() const;
+  [[nodiscard]] size_t count_score_counters() const { return 2 * scan_.totals.size() * ScoreSums::kCounterCount; }
   // Returns the parts of `shard` that this round reads.
   [[nodiscard]] std::vector<RowRange> list_round_chunks(RowRange shard) const;
-  // Returns counters that may be summed over shards: the ScoreSums of each score, stratum and class.
+  // Returns counters that may be summed over shards: the ScoreSums of each score and row code, and with weights the
+  // TreatmentSums of each score, stratum and treatment.
   [[nodiscard]] Counters count_shard(RowRange shard) const;
   // Returns the sum of the columns' effects for each of `rows`. That of a filtered row is unspecified.
   [[nodiscard]] std::vector<EffectVector> sum_effects(RowRange rows, const RowPredicate& is_ignored) const;

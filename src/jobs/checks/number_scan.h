@@ -7,7 +7,7 @@
 
 #include "common/hash.h"
 #include "input/cells/column_values.h"
-#include "jobs/checks/cell_keys.h"
+#include "jobs/inspect/cell_keys.h"
 
 namespace exactsplit {
 

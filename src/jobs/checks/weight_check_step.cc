@@ -8,25 +8,23 @@
 #include "common/canonical_json.h"
 #include "common/error.h"
 #include "input/dataset.h"
-#include "jobs/policy/row_chunks.h"
+#include "jobs/checks/weight_counters.h"
 #include "model/job.h"
 #include "scoring/stratum.h"
 #include "scoring/sums/propensity_check.h"
-#include "shard/amount_reader.h"
 #include "shard/row_classes.h"
 #include "step/known_results.h"
 
 namespace exactsplit {
 namespace {
 
-// The counters of a stratum and treatment: n, W, and the low and the high bits of each row's w^2.
-enum WeightCounter : uint8_t { kRowCount, kWeight, kLowSquare, kHighSquare, kWeightCounterCount };
-constexpr int kLowSquareBitCount = 24;
 constexpr size_t kMaxCounterCount = size_t{1} << 18;
 
-// Adds each row whose code is not `skipped_code`. `weights` is null if all are 1.
-void add_weights(std::span<const CellKey> keys, const uint16_t* codes, size_t skipped_code, const uint32_t* weights,
+// Adds each row whose code is not that of the skipped rows.
+void add_weights(std::span<const CellKey> keys, const uint16_t* codes, const ColumnScan& scan, const uint32_t* weights,
                  CellKeyHistogram& histogram) {
+  const size_t skipped_code = scan.totals.size();
+  const auto level_count = static_cast<uint16_t>(scan.check.levels.get_level_count());
   // Selects without a branch, because a holdout's rows are unpredictable.
   std::array<CellKey, kMaxCellKeyBatchRows> counted_keys;
   std::array<uint16_t, kMaxCellKeyBatchRows> rows;
@@ -37,12 +35,7 @@ void add_weights(std::span<const CellKey> keys, const uint16_t* codes, size_t sk
     row_count += codes[row] != skipped_code;
   }
   histogram.visit_counters({counted_keys.data(), row_count}, [&](size_t index, uint64_t* counters) {
-    const uint64_t weight = weights == nullptr ? 1 : weights[rows[index]];
-    counters += get_class_treatment(codes[rows[index]]) * kWeightCounterCount;
-    ++counters[kRowCount];
-    counters[kWeight] += weight;
-    counters[kLowSquare] += weight * weight % (uint64_t{1} << kLowSquareBitCount);
-    counters[kHighSquare] += weight * weight >> kLowSquareBitCount;
+    add_weight_counters(weights[rows[index]], counters + codes[rows[index]] / level_count * kWeightCounterCount);
   });
 }
 
@@ -53,10 +46,12 @@ CacheKey get_passed_key(const JobContext& context, const ColumnScan& scan, size_
 // One tile for each column. Its partial sums are CellKeyHistograms.
 class WeightCheckStep final : public Step {
  public:
-  WeightCheckStep(const JobContext& context, const ColumnScan& scan, ProgressRange progress)
+  WeightCheckStep(const JobContext& context, const ColumnScan& scan, std::span<const ColumnFindings> findings,
+                  ProgressRange progress)
       : context_(context),
         scan_(scan),
         check_(scan.check),
+        findings_(findings),
         progress_(progress),
         treatment_count_(context.job->settings.get_treatment_count()),
         column_indices_(context.dataset->sort_by_storage_order(check_.column_names)) {}
@@ -70,11 +65,10 @@ class WeightCheckStep final : public Step {
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
     const auto codes = scan_.get_row_codes(context_, shard, /*has_training_rows=*/false);
-    const auto weights = get_weights(shard);
+    const auto weights = ColumnScan::get_row_weights(context_, shard);
     CellKeyHistogram histogram = create_histogram();
     const auto count_keys = [&](uint64_t offset, std::span<const CellKey> keys) {
-      add_weights(keys, &(*codes)[offset], scan_.totals.size(), weights->empty() ? nullptr : &(*weights)[offset],
-                  histogram);
+      add_weights(keys, &(*codes)[offset], scan_, &(*weights)[offset], histogram);
     };
     read_cell_keys(*context_.dataset, check_.column_names[column_indices_[task.tile_index]], shard,
                    ignore_filtered_rows(context_, shard, shard), count_keys);
@@ -91,8 +85,10 @@ class WeightCheckStep final : public Step {
 
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
     const std::vector<KeyBin> bins = sum_partials(partials).list_bins();
+    const bool checks_bins = findings_.empty() || !findings_[column_indices_[task.tile_index]].is_randomization_unit;
     for (size_t stratum_index = 0; stratum_index < check_.strata.size(); ++stratum_index) {
-      if (is_unbalanced(bins, stratum_index)) return {.entries = {{column_indices_[task.tile_index], "unbalanced"}}};
+      if (is_unbalanced(bins, stratum_index, checks_bins))
+        return {.entries = {{column_indices_[task.tile_index], "unbalanced"}}};
     }
     return {};
   }
@@ -100,24 +96,6 @@ class WeightCheckStep final : public Step {
   [[nodiscard]] uint32_t get_column_index(uint32_t tile_index) const { return column_indices_[tile_index]; }
 
  private:
-  using Weights = const std::vector<uint32_t>;
-
-  // Is empty if every weight is 1.
-  [[nodiscard]] std::shared_ptr<Weights> get_weights(RowRange shard) const {
-    const Settings& settings = context_.job->settings;
-    if (!settings.has_weights()) return std::make_shared<Weights>();
-    const CacheKey key{fmt::format("row-weights/{}/{}-{}", compute_row_class_digest(context_), shard.begin, shard.end)};
-    return context_.cache->find_or_create_object<Weights>(key, [&] {
-      const auto weights = std::make_shared<std::vector<uint32_t>>(shard.size());
-      visit_classified_chunks(context_, shard, settings.list_summed_columns(),
-                              [&](RowRange rows, std::span<const uint8_t> classes) {
-                                std::ranges::copy(read_chunk_amounts(context_, rows, classes).weights,
-                                                  weights->data() + (rows.begin - shard.begin));
-                              });
-      return SizedObject<Weights>{weights, std::span(*weights).size_bytes()};
-    });
-  }
-
   [[nodiscard]] CellKeyHistogram create_histogram() const {
     const size_t counter_count = check_.strata.size() * treatment_count_ * kWeightCounterCount;
     return {counter_count, std::min(CellKeyHistogram::kMaxBinCount, kMaxCounterCount / counter_count)};
@@ -130,18 +108,12 @@ class WeightCheckStep final : public Step {
   }
 
   [[nodiscard]] Totals read_totals(const KeyBin& bin, size_t stratum_index) const {
-    Totals totals{ClassCounts(count_classes(treatment_count_)), SumVector(treatment_count_)};
-    for (size_t treatment = 0; treatment < treatment_count_; ++treatment) {
-      const uint64_t* counters = &bin.counters[(stratum_index * treatment_count_ + treatment) * kWeightCounterCount];
-      totals.counts[get_class_index(treatment, kNegativeLabel)] = counters[kRowCount];
-      totals.sums[treatment] = {counters[kWeight],
-                                (Int128{counters[kHighSquare]} << kLowSquareBitCount) + counters[kLowSquare]};
-    }
-    return totals;
+    const size_t stratum_size = treatment_count_ * kWeightCounterCount;
+    return read_weight_counters(std::span(bin.counters).subspan(stratum_index * stratum_size, stratum_size));
   }
 
   // Few ranges reveal a gradual imbalance, and single bins one in a few values.
-  [[nodiscard]] bool is_unbalanced(const std::vector<KeyBin>& bins, size_t stratum_index) const {
+  [[nodiscard]] bool is_unbalanced(const std::vector<KeyBin>& bins, size_t stratum_index, bool checks_bins) const {
     std::vector<Totals> bin_totals;
     std::vector<KeyBin> row_counts;
     for (const KeyBin& bin : bins) {
@@ -160,12 +132,15 @@ class WeightCheckStep final : public Step {
       }
     }
     const Settings& settings = context_.job->settings;
-    return are_weights_unbalanced(settings, range_totals) || are_weights_unbalanced(settings, bin_totals);
+    return std::ranges::any_of(std::array{&range_totals, &bin_totals}, [&](const std::vector<Totals>* groups) {
+      return (checks_bins || groups->size() <= kMaxCoarseGroupCount) && are_weights_unbalanced(settings, *groups);
+    });
   }
 
   const JobContext& context_;
   const ColumnScan& scan_;
   const ColumnCheck& check_;
+  std::span<const ColumnFindings> findings_;
   ProgressRange progress_;
   size_t treatment_count_;
   std::vector<uint32_t> column_indices_;  // By tile.
@@ -205,9 +180,9 @@ void throw_unbalanced_weights(const Settings& settings, std::string_view groupin
 }
 
 std::unique_ptr<Step> create_weight_check_step(const JobContext& context, const ColumnScan& scan,
-                                               ProgressRange progress) {
+                                               ProgressRange progress, std::span<const ColumnFindings> findings) {
   if (scan.check.column_names.empty()) return nullptr;
-  auto step = std::make_unique<WeightCheckStep>(context, scan, progress);
+  auto step = std::make_unique<WeightCheckStep>(context, scan, findings, progress);
   const auto find_result = [&context, &scan, step = step.get()](uint32_t tile_index) {
     return find_passed_check(*context.cache, get_passed_key(context, scan, step->get_column_index(tile_index)));
   };

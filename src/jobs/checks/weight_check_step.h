@@ -20,9 +20,10 @@ bool are_weights_unbalanced(const Settings& settings, const std::vector<Totals>&
                                            std::string_view advice = "");
 
 // Returns the step that checks each column, or null if there is none. Its decision has an entry under the index of each
-// column that fails. The references must outlive it.
+// column that fails. It skips the fine groupings of a randomization unit in `findings`. The job has weights, and the
+// references must outlive the step.
 std::unique_ptr<Step> create_weight_check_step(const JobContext& context, const ColumnScan& scan,
-                                               ProgressRange progress);
+                                               ProgressRange progress, std::span<const ColumnFindings> findings = {});
 
 // Lets later jobs on these rows skip the columns that have passed.
 void keep_weight_check_decision(const JobContext& context, const ColumnScan& scan, const ResultEntries& decision);

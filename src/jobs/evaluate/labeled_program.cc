@@ -59,16 +59,21 @@ void LabeledProgram::add_balance_stages(SpellingVariants spelling_variants,
             [=](const ResultEntries& decision) { balance->set_totals(CounterStep::read_decision(decision)); });
   add_stage([this] { return create_schema_step(context_); },
             [=](const ResultEntries& decision) { balance->apply_schema_decision(decision, policies); });
-  add_stage([=] { return balance->create_training_count_step({kValidationProgress, kValidationProgress}); },
-            std::bind_front(&EvaluationBalance::apply_training_count_decision, balance));
+  add_stage(
+      [=] { return balance->create_training_count_step(*policies.back(), {kValidationProgress, kValidationProgress}); },
+      std::bind_front(&EvaluationBalance::apply_training_count_decision, balance));
+  add_repeated_stage([=] { return balance->create_overlap_step(kValidationProgress); },
+                     std::bind_front(&EvaluationBalance::apply_overlap_decision, balance));
+  add_repeated_stage([=] { return balance->create_level_step(kValidationProgress); },
+                     std::bind_front(&EvaluationBalance::apply_level_decision, balance));
   add_stage([=] { return balance->create_scan_step({kValidationProgress, kScanProgress}); },
             std::bind_front(&EvaluationBalance::apply_scan_decision, balance));
+  add_stage([=] { return balance->create_weight_step({kScanProgress, kScanProgress}); },
+            std::bind_front(&EvaluationBalance::apply_weight_decision, balance));
   add_stage([=] { return balance->create_byte_step({kScanProgress, kByteCheckProgress}); },
             std::bind_front(&EvaluationBalance::apply_byte_decision, balance));
   add_repeated_stage([=] { return balance->create_joint_step({kByteCheckProgress, kBalanceProgress}); },
                      std::bind_front(&EvaluationBalance::apply_joint_decision, balance));
-  add_stage([=] { return balance->create_weight_step({kScanProgress, kBalanceProgress}); },
-            std::bind_front(&EvaluationBalance::apply_weight_decision, balance));
 }
 
 const char* LabeledProgram::classify_training_overlap(const Policy& policy, const PolicyRouter& router,

@@ -25,7 +25,7 @@ class LabeledProgram : public StagedProgram {
   // stages refuse unknown labels and treatments, and set the design effect of the rows in `settings`.
   void add_validation_stages(const Policy& policy, Settings& settings);
   // These stages refuse confounded columns and dependent rows. They follow the validation stage. `policies` are all
-  // whose value is estimated, and must outlive the program.
+  // whose value is estimated, with the newest last, and must outlive the program.
   void add_balance_stages(SpellingVariants spelling_variants, const std::vector<const Policy*>& policies);
 
   // Returns the "training_overlap" of a policy that has these `counts` on the job's rows. Throws kInternal unless they

@@ -7,7 +7,6 @@
 #include "model/job.h"
 #include "model/manifest_encoding.h"
 #include "model/reader_rules.h"
-#include "scoring/randomization/confounding.h"
 #include "store/concurrent_calls.h"
 #include "store/content_object.h"
 
@@ -31,9 +30,14 @@ FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColu
               stratum_counts_ = read_strata_decision(context_.job->settings, decision);
             });
   if (context_.job->settings.treatment.subject_column && context_.traits.grows_policy) add_subject_stage();
-  add_stage(
-      [this] { return create_column_check().create_step(context_, {kValidationProgress, kValidationProgress}); },
-      [this](const ResultEntries& decision) { create_column_check().check_decision(decision, kBalanceCheckOption); });
+  if (context_.traits.grows_policy) {
+    add_repeated_stage(
+        [this] {
+          if (!checked_columns_) checked_columns_.emplace(context_, stratum_counts_);
+          return checked_columns_->create_step(kValidationProgress);
+        },
+        [this](const ResultEntries& decision) { checked_columns_->apply_decision(decision); });
+  }
   if (context_.job->manifest) {
     add_stage([this] { return load_cited_manifest(); }, {});
     return;
@@ -56,14 +60,6 @@ void FreezeProgram::add_subject_stage() {
             [this, job](const ResultEntries& decision) {
               job->settings.treatment.design_effect = read_subject_decision(context_, decision);
             });
-}
-
-ColumnCheck FreezeProgram::create_column_check() const {
-  const Settings& settings = context_.job->settings;
-  if (!context_.traits.grows_policy || !needs_confounding_check(settings)) return {};
-  ColumnCheck check{.column_names = settings.treatment.check_columns};
-  for (const auto& [stratum, counts] : stratum_counts_) check.strata.push_back(stratum);
-  return check;
 }
 
 // Format 1 tells 4 from 4.0, and so all other spellings.

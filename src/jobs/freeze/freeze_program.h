@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "jobs/checks/column_check_step.h"
+#include "jobs/checks/checked_columns.h"
 #include "jobs/freeze/freezer.h"
 #include "jobs/freeze/frozen_columns.h"
 #include "jobs/validation/strata_step.h"
@@ -30,8 +30,6 @@ class FreezeProgram final : public StagedProgram {
 
  private:
   void add_subject_stage();
-  // Returns the check of treatment.check_columns. Only a training job has any.
-  [[nodiscard]] ColumnCheck create_column_check() const;
   // A stage without a step. It follows the validation, which overlaps with the manifest's transfer.
   void check_undeclared_categories() const;
   std::unique_ptr<Step> load_cited_manifest();
@@ -41,6 +39,7 @@ class FreezeProgram final : public StagedProgram {
   JobContext context_;
   RowTotals totals_;
   StratumCounts stratum_counts_;
+  std::optional<CheckedColumns> checked_columns_;
   std::optional<FrozenColumns> frozen_columns_;
   std::optional<Freezer> freezer_;
   std::shared_ptr<const Manifest> manifest_;

@@ -212,10 +212,10 @@ bool ColumnStatistics::has_day_numbers() const {
 
 bool ColumnStatistics::resembles_row_weight(uint64_t row_count, bool has_height) const {
   if (is_categorical() || parse_formatted_number(minimum) < 0) return false;
-  // Rows that were sampled by their label have a few weights, which determine it.
+  // Rows that were sampled by their label have a few weights, and aggregated rows have counts. Both determine it.
   constexpr uint64_t kMaxClassWeightCount = 64;
-  if (nearly_determines_label() && distinct_count <= kMaxClassWeightCount && number_count == row_count &&
-      parse_formatted_number(minimum) > 0)
+  if (nearly_determines_label() && (distinct_count <= kMaxClassWeightCount || fraction_count == 0) &&
+      number_count == row_count && parse_formatted_number(minimum) > 0)
     return true;
   if (!has_weight_name(name)) return false;
   // Adults in kilograms or pounds. Sampling weights have few values, or lie near 1, or span a wider range.
@@ -228,6 +228,10 @@ bool ColumnStatistics::resembles_row_weight(uint64_t row_count, bool has_height)
   const bool is_body_weight =
       unqualified_pattern.matches_name(name) && distinct_count >= kMinBodyWeightCount && (has_body_range || has_height);
   return !is_body_weight;
+}
+
+bool ColumnStatistics::may_count_rows(uint64_t row_count) const {
+  return number_count == row_count && fraction_count == 0 && distinct_count > 1 && parse_formatted_number(minimum) >= 0;
 }
 
 bool ColumnStatistics::has_height_name() const {

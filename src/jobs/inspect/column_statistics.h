@@ -47,6 +47,8 @@ struct ColumnStatistics {
   [[nodiscard]] bool is_quantity() const;
   // `has_height` tells whether another column has_height_name.
   [[nodiscard]] bool resembles_row_weight(uint64_t row_count, bool has_height) const;
+  // Returns whether all rows have integers that are not negative, and not all equal.
+  [[nodiscard]] bool may_count_rows(uint64_t row_count) const;
   [[nodiscard]] bool has_height_name() const;
   // Returns whether the name is that of a person's or an account's identifier, and the profile tells its values apart.
   [[nodiscard]] bool is_named_unit_identifier() const;

@@ -96,12 +96,16 @@ void LabelSample::add_encoded_sample(ByteReader& reader) {
 }
 
 std::optional<double> LabelSample::estimate_label_accuracy() const {
+  return std::max(estimate_accuracy(std::span(entries_).first(2)), estimate_accuracy(std::span(entries_).last(2)));
+}
+
+std::optional<double> LabelSample::estimate_accuracy(std::span<const std::vector<Entry>> entries) {
   std::map<uint64_t, LabelCounts> counts_by_cell;
   LabelCounts row_weights{};
   for (const size_t label : {0, 1}) {
-    if (entries_[label].size() < kMinRowsPerLabel) return std::nullopt;
-    row_weights[label] = 0.5 / entries_[label].size();
-    for (const Entry& entry : entries_[label]) ++counts_by_cell[entry.cell][label];
+    if (entries[label].size() < kMinRowsPerLabel) return std::nullopt;
+    row_weights[label] = 0.5 / entries[label].size();
+    for (const Entry& entry : entries[label]) ++counts_by_cell[entry.cell][label];
   }
   std::map<double, LabelCounts> counts_by_number;
   double number_accuracy = 0;

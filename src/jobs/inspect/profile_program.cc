@@ -2,6 +2,7 @@
 
 #include "cache/cache.h"
 #include "input/dataset.h"
+#include "jobs/inspect/amount_distribution.h"
 #include "jobs/inspect/column_profile.h"
 #include "model/job.h"
 #include "model/json_field.h"
@@ -20,8 +21,10 @@ ColumnProfile merge_profiles(std::span<const ByteView> partials) {
 // One tile for each column. A decision entry is the JSON of that column's statistics.
 class ProfileStep final : public Step {
  public:
-  ProfileStep(const JobContext& context, std::vector<std::string> column_names)
+  ProfileStep(const JobContext& context, std::vector<std::string> column_names,
+              const std::optional<AmountDistribution>& distribution)
       : context_(context),
+        distribution_(distribution),
         column_names_(std::move(column_names)),
         column_indices_(context.dataset->sort_by_storage_order(column_names_)) {}
 
@@ -66,25 +69,35 @@ class ProfileStep final : public Step {
  private:
   using SampledRows = const std::vector<SampledRow>;
 
-  // An outcome's label is that of the row's class. A filtered row has none.
-  [[nodiscard]] TextColumn read_labels(RowRange shard) const {
+  [[nodiscard]] std::vector<SampledRow> select_rows(RowRange shard) const {
     const LabelSettings& label = context_.job->settings.label;
-    if (!context_.job->settings.has_outcome())
-      return context_.dataset->read_texts(label.column, shard, ignore_filtered_rows(context_, shard, shard));
-    TextColumn labels{.texts = {label.values[kNegativeLabel], label.values[kPositiveLabel], ""}};
+    if (!distribution_) {
+      return LabelSample::select_rows(
+          context_.dataset->read_texts(label.column, shard, ignore_filtered_rows(context_, shard, shard)), label,
+          shard.begin);
+    }
+    // An outcome has two labels: whether it is above its median, and whether it is its mode. A filtered row has none.
     const auto classes = get_row_classes(context_, shard);
-    for (const uint8_t row_class : *classes)
-      labels.codes.push_back(row_class == kFilteredRowClass ? kLabelCount : row_class % kLabelCount);
-    return labels;
+    const auto select_by_range = [&](const AmountRanges& ranges) {
+      TextColumn labels{.texts = {label.values[kNegativeLabel], label.values[kPositiveLabel], ""}};
+      for (const uint8_t range : ranges.list_row_ranges(context_, shard))
+        labels.codes.push_back((*classes)[labels.codes.size()] == kFilteredRowClass ? kLabelCount : range == 1);
+      return LabelSample::select_rows(labels, label, shard.begin);
+    };
+    std::vector<SampledRow> rows = select_by_range(distribution_->select_ranges(2));
+    for (SampledRow row : select_by_range(distribution_->isolate_mode())) {
+      row.label += kLabelCount;
+      rows.push_back(row);
+    }
+    std::ranges::stable_sort(rows, {}, &SampledRow::offset);
+    return rows;
   }
 
   [[nodiscard]] std::shared_ptr<SampledRows> get_sampled_rows(RowRange shard) const {
     const CacheKey key{
         fmt::format("label-sample/{}/{}-{}", compute_row_class_digest(context_), shard.begin, shard.end)};
     return context_.cache->find_or_create_object<SampledRows>(key, [&] {
-      const LabelSettings& label = context_.job->settings.label;
-      const TextColumn labels = read_labels(shard);
-      const auto rows = std::make_shared<SampledRows>(LabelSample::select_rows(labels, label, shard.begin));
+      const auto rows = std::make_shared<SampledRows>(select_rows(shard));
       return SizedObject<SampledRows>{rows, std::span(*rows).size_bytes()};
     });
   }
@@ -94,6 +107,7 @@ class ProfileStep final : public Step {
   }
 
   const JobContext& context_;
+  const std::optional<AmountDistribution>& distribution_;
   std::vector<std::string> column_names_;
   std::vector<uint32_t> column_indices_;  // By tile.
 };
@@ -101,6 +115,8 @@ class ProfileStep final : public Step {
 class ProfileProgram final : public StagedProgram {
  public:
   explicit ProfileProgram(JobContext context) : context_(std::move(context)) {
+    add_stage([this] { return AmountDistribution::create_step(context_, 0); },
+              [this](const ResultEntries& decision) { distribution_.emplace(decision); });
     add_stage([this] { return create_job_profile_step(); },
               [this](const ResultEntries& decision) {
                 for (const auto& [index, entry] : decision) columns_.push_back(nlohmann::json::parse(entry));
@@ -117,10 +133,11 @@ class ProfileProgram final : public StagedProgram {
   std::unique_ptr<Step> create_job_profile_step() {
     std::vector<std::string> names(context_.job->columns.size());
     std::ranges::transform(context_.job->columns, names.begin(), &JobColumn::name);
-    return std::make_unique<ProfileStep>(context_, std::move(names));
+    return std::make_unique<ProfileStep>(context_, std::move(names), distribution_);
   }
 
   JobContext context_;
+  std::optional<AmountDistribution> distribution_;  // Of an outcome.
   std::vector<nlohmann::json> columns_;
 };
 

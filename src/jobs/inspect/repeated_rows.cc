@@ -91,12 +91,16 @@ std::string describe_repetition(std::string_view column_name, double rows_per_va
   return fmt::format("column {} has about {:.1f} rows for each value", quote_text(column_name), rows_per_value);
 }
 
+bool shows_dependent_rows(const ColumnStatistics& column, double stratum_agreement) {
+  return has_repeated_values(column.repetition) &&
+         (is_unit_identifier(column) ||
+          (!column.has_dates() && has_shared_treatments(column.repetition, stratum_agreement)));
+}
+
 void check_independent_rows(std::span<const ColumnStatistics> columns, double stratum_agreement) {
   // The attributes of a repeated customer repeat too, so the most probable identifier is reported.
   const auto compute_rank = [&](const ColumnStatistics& column) {
-    const bool is_dependent = is_unit_identifier(column) ||
-                              (!column.has_dates() && has_shared_treatments(column.repetition, stratum_agreement));
-    return std::tuple(has_repeated_values(column.repetition) && is_dependent, is_unit_identifier(column),
+    return std::tuple(shows_dependent_rows(column, stratum_agreement), is_unit_identifier(column),
                       column.fraction_count == 0, column.distinct_count);
   };
   const auto column = std::ranges::max_element(columns, {}, compute_rank);

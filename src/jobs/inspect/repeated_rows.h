@@ -6,9 +6,12 @@
 
 namespace exactsplit {
 
-// Throws kRefused if one of `columns` shows that the rows are not independent: it repeats the identifier of a person or
-// an account, or the treatment was assigned to its values instead of to rows. See journal/repeated-rows.md.
-// `stratum_agreement` is the treatment_agreement of the strata column, or 0.
+// Returns whether `column` repeats the identifier of a person or an account, or the treatment was assigned to its
+// values instead of to rows. See journal/repeated-rows.md. `stratum_agreement` is the treatment_agreement of the strata
+// column, or 0.
+bool shows_dependent_rows(const ColumnStatistics& column, double stratum_agreement);
+
+// Throws kRefused if one of `columns` shows_dependent_rows.
 void check_independent_rows(std::span<const ColumnStatistics> columns, double stratum_agreement);
 
 // The probability that two rows of one stratum have the same treatment, over the strata. Both are 0 without strata.

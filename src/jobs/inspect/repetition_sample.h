@@ -4,6 +4,7 @@
 
 #include "jobs/inspect/distinct_sample.h"
 #include "model/settings.h"
+#include "scoring/randomization/outcome_levels.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -19,9 +20,9 @@ struct RepetitionStatistics {
   // The same probability if the treatments were independent of the values.
   double expected_agreement = 0;
   uint64_t control_value_count = 0;  // Repeated values with rows of the control.
-  // The evidence that rows of one value and treatment have correlated labels.
+  // The evidence that rows of one value and treatment have correlated outcomes.
   double label_z_score = 0;
-  double design_effect = 1;  // The factor by which that correlation multiplies the variance of a positive rate.
+  double design_effect = 1;  // The factor by which that correlation multiplies the variance of a mean outcome.
 
   [[nodiscard]] double get_rows_per_value() const { return static_cast<double>(row_count) / value_count; }
 };
@@ -50,7 +51,7 @@ class RepetitionSample {
     if (pairs_.accepts_hash(hash) && row_class != kFilteredRowClass) pairs_.add_hash(hash, 1);
   }
 
-  // `row_class` is a class index, possibly plus kLinkedRowOffset.
+  // `row_class` is the index of a treatment and level, below kLinkedRowOffset, possibly plus that offset.
   void add_rows(uint64_t value_hash, uint8_t row_class, uint64_t row_count) {
     pairs_.add_hash(shift_hash(value_hash) + row_class, row_count);
   }
@@ -58,7 +59,7 @@ class RepetitionSample {
   void encode_sample(ByteWriter& writer) const { pairs_.encode_sample(writer); }
   void add_encoded_sample(ByteReader& reader) { pairs_.add_encoded_sample(reader); }
 
-  [[nodiscard]] RepetitionStatistics compute_statistics() const;
+  [[nodiscard]] RepetitionStatistics compute_statistics(const OutcomeLevels& levels = {}) const;
 
  private:
   // The low bits of a hash are the class, so the pairs of one value are adjacent.

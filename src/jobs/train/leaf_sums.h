@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "jobs/policy/sum_counters.h"
 #include "model/sums.h"
 #include "shard/bin_source.h"
 #include "step/counter_step.h"
@@ -14,16 +15,10 @@
 // The sums of a few nodes, as the counters of a CounterStep. All functions require a job with sums.
 namespace exactsplit {
 
-// Appends counters that may be summed over shards. It needs no job.
-void append_sum_counters(SumSpan sums, Counters& counters);
-
 // Appends the sums of the rows of `shard` for each of `node_count` nodes. get_node takes a row's index in counting
 // order. Thread-safe.
 void append_node_sums(const BinSource& source, RowRange shard, size_t node_count,
                       const std::function<uint32_t(size_t row)>& get_node, Counters& counters);
-
-// Returns each node's sums over the declared treatments, given the totals of the appended counters.
-std::vector<SumVector> read_node_sums(std::span<const uint64_t> counters, uint32_t treatment_count);
 
 // Returns the step whose counters are the sums of each stratum. Throws kRefused if `row_count` exceeds the limit.
 std::unique_ptr<Step> create_root_sum_step(const BinSource& source, uint64_t row_count, double progress);

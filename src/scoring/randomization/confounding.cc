@@ -7,6 +7,7 @@
 #include "common/canonical_json.h"
 #include "common/error.h"
 #include "scoring/randomization/balance.h"
+#include "scoring/sum_estimates.h"
 
 namespace exactsplit {
 namespace {
@@ -31,7 +32,8 @@ std::vector<ClassCounts> sum_groups(ColumnKind kind, HistogramView<const Count> 
 }
 
 // Sums in pairs, because the denominator grows with each term. `groups` is not empty.
-Rational sum_terms(std::span<const CountSpan> groups, const std::function<Rational(CountSpan)>& compute_term) {
+template <typename Group>
+Rational sum_terms(std::span<const Group> groups, const auto& compute_term) {
   std::vector<Rational> sums(groups.size());
   std::ranges::transform(groups, sums.begin(), compute_term);
   for (size_t distance = 1; distance < sums.size(); distance *= 2) {
@@ -55,25 +57,14 @@ double bound_imbalance(CountSpan totals, std::span<const CountSpan> groups) {
   return imbalance * (1 + 0x1p-20) + row_count * 0x1p-48;
 }
 
-// Returns the positive rate that `treatment` would have if each group's rate were the same for all treatments.
-Rational predict_rate(CountSpan totals, std::span<const CountSpan> groups, uint32_t treatment) {
-  const auto predict_positives = [&](CountSpan counts) -> Rational {
-    return divide_counts(count_positives(counts), count_rows(counts)) * count_treatment_rows(counts, treatment);
-  };
-  return sum_terms(groups, predict_positives) / count_treatment_rows(totals, treatment);
+TreatmentSums pool_treatments(SumSpan sums) {
+  TreatmentSums pooled;
+  for (const TreatmentSums& treatment_sums : sums) pooled += treatment_sums;
+  return pooled;
 }
 
-bool has_biased_uplift(CountSpan totals, std::span<const CountSpan> groups, const Rational& design_effect) {
-  const Rational rate = divide_counts(count_positives(totals), count_rows(totals));
-  const Rational label_variance = design_effect * rate * (1 - rate);
-  const Rational control_rate = predict_rate(totals, groups, 0);
-  for (uint32_t treatment = 1; treatment < count_treatments(totals); ++treatment) {
-    const uint64_t row_count = count_treatment_rows(totals, treatment);
-    if (row_count == 0) continue;
-    const Rational bias = predict_rate(totals, groups, treatment) - control_rate;
-    if (bias * bias > label_variance / row_count + label_variance / count_treatment_rows(totals, 0)) return true;
-  }
-  return false;
+Rational compute_mean(Int128 sum, Int128 row_count) {
+  return Rational(convert_to_integer(sum)) / convert_to_integer(row_count);
 }
 
 struct ConfoundingEntry {
@@ -111,10 +102,39 @@ std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_
   return sum_groups(kind, histogram);
 }
 
-std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> groups, const Rational& design_effect) {
+bool has_biased_uplift(std::span<const Totals> groups, const Rational& design_effect) {
+  Totals totals = groups.front();
+  for (const Totals& group : groups.subspan(1)) totals = add_totals(totals, group);
+  const TreatmentSums pooled = pool_treatments(totals.sums);
+  const Rational mean = compute_mean(pooled.amount, pooled.weight);
+  const Rational variance = design_effect * (compute_mean(pooled.squared_amount, pooled.weight) - mean * mean);
+  // Returns the mean that `treatment` would have if each group's mean were the same for all treatments.
+  const auto predict_mean = [&](uint32_t treatment) -> Rational {
+    const auto predict_sum = [&](const Totals& group) -> Rational {
+      const TreatmentSums sums = pool_treatments(group.sums);
+      return compute_mean(sums.amount, sums.weight) * count_treatment_rows(group.counts, treatment);
+    };
+    return sum_terms(groups, predict_sum) / count_treatment_rows(totals.counts, treatment);
+  };
+  const Rational control_mean = predict_mean(0);
+  for (uint32_t treatment = 1; treatment < count_treatments(totals.counts); ++treatment) {
+    const uint64_t row_count = count_treatment_rows(totals.counts, treatment);
+    if (row_count == 0) continue;
+    const Rational bias = predict_mean(treatment) - control_mean;
+    if (bias * bias > variance / row_count + variance / count_treatment_rows(totals.counts, 0)) return true;
+  }
+  return false;
+}
+
+std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> groups, const Rational& design_effect,
+                                                   const OutcomeLevels& levels) {
+  const bool has_class_counts = levels.get_level_count() == kLabelCount;
+  std::vector<ClassCounts> converted_groups(has_class_counts ? 0 : groups.size());
+  for (size_t index = 0; index < converted_groups.size(); ++index)
+    converted_groups[index] = levels.convert_to_classes(groups[index]);
   std::vector<CountSpan> nonempty_groups;
   ClassCounts totals;
-  for (const ClassCounts& counts : groups) {
+  for (const ClassCounts& counts : has_class_counts ? groups : converted_groups) {
     if (count_rows(counts) == 0) continue;
     nonempty_groups.emplace_back(counts);
     totals.resize(counts.size());
@@ -127,16 +147,21 @@ std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> 
   }
   const Rational widened_limit = design_effect * limit;
   if (bound_imbalance(totals, nonempty_groups) <= widened_limit.get_d()) return std::nullopt;
-  if (!has_biased_uplift(totals, nonempty_groups, design_effect)) return std::nullopt;
-  Rational excess = sum_terms(nonempty_groups, std::bind_front(compute_imbalance, CountSpan(totals))) - widened_limit;
+  std::vector<Totals> summed_groups;
+  for (const ClassCounts& counts : groups) {
+    if (count_rows(counts) > 0) summed_groups.push_back(levels.convert_to_totals(counts));
+  }
+  if (!has_biased_uplift(summed_groups, design_effect)) return std::nullopt;
+  Rational excess =
+      sum_terms<CountSpan>(nonempty_groups, std::bind_front(compute_imbalance, CountSpan(totals))) - widened_limit;
   if (excess <= 0) return std::nullopt;
   return excess;
 }
 
 std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups,
-                                              const Rational& design_effect, const RangeAdvice& advice) {
+                                              const Rational& design_effect) {
   const std::optional<Rational> excess = compute_confounding_excess(groups, design_effect);
-  return excess ? std::optional(encode_confounding_entry(column_name, *excess, advice)) : std::nullopt;
+  return excess ? std::optional(encode_confounding_entry(column_name, *excess)) : std::nullopt;
 }
 
 std::string_view get_confounding_column(ByteView entry) { return decode_entry(entry).column_name; }

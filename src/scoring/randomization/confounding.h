@@ -10,6 +10,7 @@
 #include "model/column.h"
 #include "scoring/class_counts.h"
 #include "scoring/randomization/advice.h"
+#include "scoring/randomization/outcome_levels.h"
 
 // The check for a column that predicts both the treatment and the label. All functions are thread-safe.
 namespace exactsplit {
@@ -27,13 +28,19 @@ std::vector<uint32_t> list_group_ends(ColumnKind kind, uint32_t bin_count);
 std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint32_t> histogram);
 std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_t> histogram);
 
-// Returns the excess of `groups` if it is positive and the imbalance moves an uplift by more than its standard error.
-// Groups and treatments without rows are ignored. Returns nothing if the control has no rows.
-std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> groups, const Rational& design_effect);
+// Returns whether the treatments' distributions over `groups` move an uplift by more than its standard error. Each
+// group has rows and their sums, with the weight 1. Treatments without rows are ignored, and the control must have
+// some.
+bool has_biased_uplift(std::span<const Totals> groups, const Rational& design_effect);
+
+// Returns the excess of `groups`, which are level counts, if it is positive and has_biased_uplift. Groups and
+// treatments without rows are ignored. Returns nothing if the control has no rows.
+std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> groups, const Rational& design_effect,
+                                                   const OutcomeLevels& levels = {});
 
 // Returns a step result with the column's name, excess and `advice`, or nothing if the column passes the check.
 std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups,
-                                              const Rational& design_effect, const RangeAdvice& advice = {});
+                                              const Rational& design_effect);
 
 // Returns the entry of a column with a positive `excess`.
 Bytes encode_confounding_entry(std::string_view column_name, const Rational& excess, const RangeAdvice& advice = {});

@@ -32,19 +32,17 @@ struct Moments {
 // Compares the control with the treatments from `begin` to before `end`, within strata.
 struct ArmComparison {
   // `index` is one into the result of compute_score_differences.
-  ArmComparison(size_t index, size_t class_count)
-      : is_propensity(index == 0),
-        begin(is_propensity ? 1 : index),
-        end(is_propensity ? count_class_treatments(class_count) : index + 1) {}
+  ArmComparison(size_t index, size_t treatment_count)
+      : is_propensity(index == 0), begin(is_propensity ? 1 : index), end(is_propensity ? treatment_count : index + 1) {}
 
-  // Calls visit_stratum(the index of its first class, the control's row count, the others') if both have rows.
-  void visit_strata(CountSpan totals, size_t class_count, const auto& visit_stratum) const {
-    for (size_t first_index = 0; first_index < totals.size(); first_index += class_count) {
-      const CountSpan counts = totals.subspan(first_index, class_count);
-      const auto control_count = static_cast<double>(count_treatment_rows(counts, 0));
-      double treated_count = 0;
-      for (size_t index = begin; index < end; ++index)
-        treated_count += static_cast<double>(count_treatment_rows(counts, index));
+  // Calls visit_stratum(the index of its first count, the control's row count, the others') if both have rows.
+  void visit_strata(const LevelTotals& totals, const auto& visit_stratum) const {
+    const size_t level_count = totals.levels.get_level_count();
+    for (size_t first_index = 0; first_index < totals.counts.size(); first_index += totals.get_stratum_size()) {
+      const CountSpan counts = totals.counts.subspan(first_index);
+      const auto control_count = static_cast<double>(count_rows(counts.first(level_count)));
+      const auto treated_count =
+          static_cast<double>(count_rows(counts.first(end * level_count).subspan(begin * level_count)));
       if (control_count > 0 && treated_count > 0) visit_stratum(first_index, control_count, treated_count);
     }
   }
@@ -62,69 +60,110 @@ double compute_stratum_weight(double control_count, double treated_count) {
   return control_count * treated_count / (control_count + treated_count);
 }
 
+// The weighted mean of a score in some rows.
+struct WeightedMean {
+  explicit WeightedMean(const TreatmentSums& sums)
+      : weight(static_cast<double>(sums.weight)),
+        mean(static_cast<double>(sums.amount) / weight),
+        inverse_row_count(static_cast<double>(sums.squared_weight) / (weight * weight)),
+        variance(std::max(
+            0.0, (static_cast<double>(sums.squared_amount) - 2 * mean * static_cast<double>(sums.cross_product)) /
+                         (weight * weight) +
+                     mean * mean * inverse_row_count)) {}
+
+  double weight;
+  double mean;
+  double inverse_row_count;  // Of the effective rows.
+  double variance;           // Of the mean.
+};
+
 // The sums of the score of one comparison.
 class ScoreTable {
  public:
   ScoreTable(const JointSums& sums, size_t comparison_index)
-      : comparison_(comparison_index, sums.class_count),
+      : comparison_(comparison_index, sums.totals.treatment_count),
         totals_(sums.totals),
+        level_count_(sums.totals.levels.get_level_count()),
         counters_(sums.counters.subspan(comparison_.is_propensity ? sums.counters.size() / 2 : 0)),
-        class_count_(sums.class_count),
+        weighted_sums_(sums.weighted_sums.subspan(comparison_.is_propensity ? sums.weighted_sums.size() / 2 : 0)),
         difference_(sums.differences[comparison_index] * ScoreSums::kUnitsPerScore) {}
 
   [[nodiscard]] double compute_z_score() const {
+    if (!weighted_sums_.empty()) return compute_weighted_z_score();
     double variance = 0;
-    comparison_.visit_strata(
-        totals_, class_count_, [&](size_t first_index, double control_count, double treated_count) {
-          const auto [control, treated] = get_arm_moments(first_index);
-          const double weight = compute_stratum_weight(control_count, treated_count);
-          // The pooled variance is too small if a small treatment has an outlier, and Welch's if it has none.
-          const double welch_variance =
-              control.compute_variance() / control_count + treated.compute_variance() / treated_count;
-          variance += std::max(weight * (control + treated).compute_variance(), weight * weight * welch_variance);
-        });
+    comparison_.visit_strata(totals_, [&](size_t first_index, double control_count, double treated_count) {
+      const auto [control, treated] = get_arm_moments(first_index);
+      const double weight = compute_stratum_weight(control_count, treated_count);
+      // The pooled variance is too small if a small treatment has an outlier, and Welch's if it has none.
+      const double welch_variance =
+          control.compute_variance() / control_count + treated.compute_variance() / treated_count;
+      variance += std::max(weight * (control + treated).compute_variance(), weight * weight * welch_variance);
+    });
     return variance > 0 ? difference_ / std::sqrt(variance) : 0;
   }
 
   [[nodiscard]] bool proves_small_z_score() const {
     double min_variance = 0;
-    comparison_.visit_strata(
-        totals_, class_count_, [&](size_t first_index, double control_count, double treated_count) {
-          const auto [control, treated] = get_arm_moments(first_index);
-          const Moments pooled = control + treated;
-          // The margin exceeds the rounding errors of these deviations, and of those of all rows.
-          const double row_count = control_count + treated_count;
-          const double margin = row_count * ScoreSums::kUnitsPerScore * ScoreSums::kUnitsPerScore * 0x1p-40;
-          if (pooled.row_count == 0 || pooled.sum_squared_deviations() <= margin) return;
-          min_variance += compute_stratum_weight(control_count, treated_count) *
-                          (pooled.sum_squared_deviations() - margin) / row_count;
-        });
+    comparison_.visit_strata(totals_, [&](size_t first_index, double control_count, double treated_count) {
+      const auto [control, treated] = get_arm_moments(first_index);
+      const Moments pooled = control + treated;
+      // The margin exceeds the rounding errors of these deviations, and of those of all rows.
+      const double row_count = control_count + treated_count;
+      const double margin = row_count * ScoreSums::kUnitsPerScore * ScoreSums::kUnitsPerScore * 0x1p-40;
+      if (pooled.row_count == 0 || pooled.sum_squared_deviations() <= margin) return;
+      min_variance +=
+          compute_stratum_weight(control_count, treated_count) * (pooled.sum_squared_deviations() - margin) / row_count;
+    });
     return difference_ * difference_ <= comparison_.get_min_squared_z_score() * min_variance;
   }
 
-  // Returns the correlation of score and label within strata and treatments.
+  // Returns the correlation of score and outcome within strata and treatments.
   [[nodiscard]] double compute_label_correlation() const {
-    const std::vector<Residuals> residuals = compute_residuals(totals_, class_count_);
+    const std::vector<Residuals> residuals = compute_residuals(totals_);
     double product_sum = 0;
     double score_square_sum = 0;
     double label_square_sum = 0;
-    for (size_t index = 0; index < totals_.size(); ++index) {
-      if (totals_[index] == 0) continue;
+    for (size_t index = 0; index < totals_.counts.size(); ++index) {
+      if (totals_.counts[index] == 0) continue;
       const Moments moments = get_moments(index);
       product_sum += residuals[index].outcome * moments.sum;
       label_square_sum += residuals[index].outcome * residuals[index].outcome * moments.row_count;
-      const size_t class_index = index % class_count_;
-      const double mean = get_treatment_moments(index - class_index, get_class_treatment(class_index)).compute_mean();
+      const double mean = get_treatment_moments(0, index / level_count_).compute_mean();
       score_square_sum += moments.square_sum - mean * moments.sum;
     }
     return score_square_sum * label_square_sum > 0 ? product_sum / std::sqrt(score_square_sum * label_square_sum) : 0;
   }
 
  private:
-  // `first_index` is that of the stratum's first class in `totals`.
+  // With equal weights, it differs from the unweighted z score only by the allowance for rounding.
+  [[nodiscard]] double compute_weighted_z_score() const {
+    double difference = 0;
+    double variance = 0;
+    comparison_.visit_strata(totals_, [&](size_t first_index, double control_count, double treated_count) {
+      const SumSpan sums = weighted_sums_.subspan(first_index / level_count_);
+      TreatmentSums pooled_sums;
+      for (size_t index = comparison_.begin; index < comparison_.end; ++index) pooled_sums += sums[index];
+      const WeightedMean treated(pooled_sums);
+      const WeightedMean control(sums[0]);
+      const WeightedMean pooled(pooled_sums += sums[0]);
+      const double row_variance = pooled.variance / pooled.inverse_row_count;
+      const double weight = 1 / (control.inverse_row_count + treated.inverse_row_count);
+      // Rounding changes each w by up to 1/2, and so a mean by up to this many standard deviations.
+      const double rounding_error = (control_count / control.weight + treated_count / treated.weight) / 2;
+      difference += weight * (treated.mean - control.mean);
+      variance += weight * weight *
+                  (std::max(row_variance / weight, control.variance + treated.variance) +
+                   row_variance * rounding_error * rounding_error / kMinSquaredZScore);
+    });
+    return variance > 0 ? difference / std::sqrt(variance) : 0;
+  }
+
+  // `first_index` is that of the stratum's first count in `totals`.
   [[nodiscard]] Moments get_treatment_moments(size_t first_index, size_t treatment) const {
-    return get_moments(first_index + get_class_index(treatment, kNegativeLabel)) +
-           get_moments(first_index + get_class_index(treatment, kPositiveLabel));
+    Moments moments;
+    for (size_t level = 0; level < level_count_; ++level)
+      moments = moments + get_moments(first_index + treatment * level_count_ + level);
+    return moments;
   }
 
   // Returns those of the control, and of the compared treatments.
@@ -142,27 +181,33 @@ class ScoreTable {
   }
 
   ArmComparison comparison_;
-  CountSpan totals_;
+  LevelTotals totals_;
+  size_t level_count_;
   CountSpan counters_;
-  size_t class_count_;
+  SumSpan weighted_sums_;
   double difference_;
 };
 
 }  // namespace
 
-std::vector<Residuals> compute_residuals(CountSpan totals, size_t class_count) {
-  const auto compute_share = [](uint64_t part, uint64_t whole) {
-    return static_cast<double>(part) / static_cast<double>(std::max<uint64_t>(1, whole));
+std::vector<Residuals> compute_residuals(const LevelTotals& totals) {
+  const auto compute_mean = [](double sum, CountSpan counts) {
+    return sum / static_cast<double>(std::max<uint64_t>(1, count_rows(counts)));
   };
-  std::vector<Residuals> residuals(totals.size());
-  for (size_t first_index = 0; first_index < totals.size(); first_index += class_count) {
-    const CountSpan counts = totals.subspan(first_index, class_count);
-    const double control_share = compute_share(count_treatment_rows(counts, 0), count_rows(counts));
-    for (uint32_t treatment = 0; treatment < count_treatments(counts); ++treatment) {
-      const double rate = compute_share(count_positives(counts, treatment), count_treatment_rows(counts, treatment));
-      const double propensity = treatment == 0 ? control_share - 1 : control_share;
-      residuals[first_index + get_class_index(treatment, kNegativeLabel)] = {-rate, propensity};
-      residuals[first_index + get_class_index(treatment, kPositiveLabel)] = {1 - rate, propensity};
+  const size_t level_count = totals.levels.get_level_count();
+  std::vector<Residuals> residuals(totals.counts.size());
+  for (size_t first_index = 0; first_index < residuals.size(); first_index += level_count) {
+    const size_t offset = first_index % totals.get_stratum_size();
+    const CountSpan stratum_counts = totals.counts.subspan(first_index - offset, totals.get_stratum_size());
+    const double control_share =
+        compute_mean(static_cast<double>(count_rows(stratum_counts.first(level_count))), stratum_counts);
+    const CountSpan counts = stratum_counts.subspan(offset, level_count);
+    double sum = 0;
+    for (size_t level = 0; level < level_count; ++level)
+      sum += static_cast<double>(counts[level]) * totals.levels.get_scaled_value(level);
+    for (size_t level = 0; level < level_count; ++level) {
+      residuals[first_index + level] = {totals.levels.get_scaled_value(level) - compute_mean(sum, counts),
+                                        offset == 0 ? control_share - 1 : control_share};
     }
   }
   return residuals;
@@ -181,10 +226,11 @@ GroupEffect compute_group_effect(CountSpan counts, std::span<const Residuals> re
           static_cast<float>((1 - fraction) * weight)};
 }
 
-std::vector<double> compute_score_differences(CountSpan totals, size_t class_count,
+std::vector<double> compute_score_differences(const LevelTotals& totals,
                                               std::span<const std::pair<CountSpan, GroupEffect>> groups) {
-  const std::vector<Residuals> residuals = compute_residuals(totals, class_count);
-  std::vector<Residuals> score_sums(totals.size());
+  const std::vector<Residuals> residuals = compute_residuals(totals);
+  const size_t level_count = totals.levels.get_level_count();
+  std::vector<Residuals> score_sums(residuals.size());
   for (const auto& [counts, effect] : groups) {
     for (size_t index = 0; index < counts.size(); ++index) {
       const auto row_count = static_cast<double>(counts[index]);
@@ -192,13 +238,13 @@ std::vector<double> compute_score_differences(CountSpan totals, size_t class_cou
       score_sums[index].propensity += row_count * (effect.propensity - effect.own_weight * residuals[index].propensity);
     }
   }
-  std::vector<double> differences(count_class_treatments(class_count));
+  std::vector<double> differences(totals.treatment_count);
   for (size_t index = 0; index < differences.size(); ++index) {
-    const ArmComparison comparison(index, class_count);
-    comparison.visit_strata(totals, class_count, [&](size_t first_index, double control_count, double treated_count) {
+    const ArmComparison comparison(index, totals.treatment_count);
+    comparison.visit_strata(totals, [&](size_t first_index, double control_count, double treated_count) {
       const auto sum_scores = [&](size_t begin, size_t end) {
         double sum = 0;
-        for (size_t offset = count_classes(begin); offset < count_classes(end); ++offset) {
+        for (size_t offset = begin * level_count; offset < end * level_count; ++offset) {
           const Residuals& sums = score_sums[first_index + offset];
           sum += comparison.is_propensity ? sums.propensity : sums.outcome;
         }

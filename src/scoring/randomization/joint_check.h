@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "scoring/class_counts.h"
+#include "scoring/randomization/outcome_levels.h"
 
 // The check for confounding that is spread over many columns. Each row gets an outcome score and a propensity score:
 // the mean, over the columns, of a residual of the other rows in the row's group. Comparing the treatments on a score
@@ -14,7 +15,7 @@
 namespace exactsplit {
 
 struct Residuals {
-  double outcome = 0;     // The label minus the positive rate of the row's stratum and treatment.
+  double outcome = 0;     // The level's value, from 0 to 1, minus its mean in the row's stratum and treatment.
   double propensity = 0;  // 0 for the control and else 1, minus the mean of that in the row's stratum.
 };
 
@@ -25,8 +26,17 @@ struct GroupEffect {
   float own_weight = 0;
 };
 
-// `totals` are row counts. Both they and the result are indexed by stratum and class.
-std::vector<Residuals> compute_residuals(CountSpan totals, size_t class_count);
+// The row counts of the checked rows, by stratum, treatment and level.
+struct LevelTotals {
+  CountSpan counts;
+  size_t treatment_count = 0;
+  const OutcomeLevels& levels;
+
+  [[nodiscard]] size_t get_stratum_size() const { return treatment_count * levels.get_level_count(); }
+};
+
+// The result is indexed like totals.counts.
+std::vector<Residuals> compute_residuals(const LevelTotals& totals);
 
 // `counts` are those of the group, indexed like `residuals`. `row_count` is that of all groups.
 GroupEffect compute_group_effect(CountSpan counts, std::span<const Residuals> residuals, uint64_t row_count);
@@ -45,6 +55,11 @@ struct ScoreSums {
     counters[3] += square % (uint64_t{1} << kLowBitCount);
   }
 
+  // Adds `score` as an amount, within the limit on w y.
+  static void add_weighted_score(float score, uint32_t weight, TreatmentSums& sums) {
+    sums.add_row(weight, static_cast<int64_t>(score * 0x1p19F));
+  }
+
   static constexpr float kUnitsPerScore = 0x1p26F;
   static constexpr int kLowBitCount = 27;
 };
@@ -52,16 +67,17 @@ struct ScoreSums {
 // Returns the weighted differences between treated and control rows in the sum of the effects of some groups, such as
 // those of one column. The first is the propensity's, of all treatments together. The outcome's follow for each
 // treatment but the control. They add over columns, so they need no row's score.
-// `totals` are the row counts by stratum and class. Each of `groups` has its counts in that layout, and its effect.
-std::vector<double> compute_score_differences(CountSpan totals, size_t class_count,
+// Each of `groups` has its counts in the layout of `totals`, and its effect.
+std::vector<double> compute_score_differences(const LevelTotals& totals,
                                               std::span<const std::pair<CountSpan, GroupEffect>> groups);
 
 // The input of the check.
 struct JointSums {
-  CountSpan totals;
-  size_t class_count = 0;
+  LevelTotals totals;
   std::span<const double> differences;  // Of all columns, at the scale of the summed scores.
-  CountSpan counters;                   // The ScoreSums by score, stratum and class.
+  CountSpan counters;                   // The ScoreSums by score, stratum, treatment and level.
+  // By score, stratum and treatment. With weights, they replace `differences`. Otherwise there are none.
+  SumSpan weighted_sums;
   double design_effect = 1;
 };
 
@@ -74,7 +90,7 @@ struct JointImbalance {
 std::optional<JointImbalance> find_joint_imbalance(const JointSums& sums);
 
 // Returns true only if find_joint_imbalance will find nothing. The counters may have any subset of the rows, whose
-// squared deviations are a lower bound on those of all rows.
+// squared deviations are a lower bound on those of all rows. Requires rows without weights.
 bool proves_joint_balance(const JointSums& sums);
 
 }  // namespace exactsplit

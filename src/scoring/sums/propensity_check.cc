@@ -102,6 +102,13 @@ std::optional<Rational> compute_propensity_excess(const Settings& settings, Tota
   const Rational widened_limit = settings.treatment.design_effect * limit;
   // docs/scoring-filter.md bounds the error.
   if (estimate * (1 + 0x1p-16) + 1 <= widened_limit.get_d()) return std::nullopt;
+  if (!settings.has_weights()) {
+    std::vector<Totals> groups;
+    visit_groups([&](TotalsView group) {
+      groups.push_back({{group.counts.begin(), group.counts.end()}, {group.sums.begin(), group.sums.end()}});
+    });
+    if (!has_biased_uplift(groups, settings.treatment.design_effect)) return std::nullopt;
+  }
   mpz_class scaled_sum = 0;
   visit_groups([&](TotalsView group) {
     const auto term = compute_group_term<Rational>(settings, root, group);

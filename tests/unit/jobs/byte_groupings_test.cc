@@ -35,10 +35,10 @@ TEST(ByteCounterTest, CountsIntegersEquallyAsNumbersAndAsTextsOfAnyDictionary) {
   const auto count_cells = [&](const auto& append_cells) {
     ByteCounter counter(groupings, /*is_declared_text=*/false);
     CellTally tally(counter, {.code_count = kCounterCount, .max_number_count = 40});
-    tally.set_row_codes(counter_indices);
+    tally.set_rows(counter_indices);
     append_cells(tally);
     tally.flush_counts();
-    const std::span<const uint32_t> counters = counter.get_counters();
+    const std::vector<uint64_t> counters = counter.take_counters();
     return std::vector(counters.begin(), counters.end());
   };
   const auto expected = count_cells([&](ColumnSink& sink) { sink.append_numbers(std::span<const double>(numbers)); });

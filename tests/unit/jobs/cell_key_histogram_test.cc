@@ -1,4 +1,4 @@
-#include "jobs/checks/cell_key_histogram.h"
+#include "jobs/inspect/cell_key_histogram.h"
 
 #include <gtest/gtest.h>
 

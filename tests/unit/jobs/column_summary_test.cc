@@ -32,7 +32,7 @@ auto summarize_cells(const auto& add_cells) {
 auto tally_cells(std::span<const uint16_t> codes, const auto& append_cells) {
   return summarize_cells([&](TallyConsumer& consumer) {
     CellTally tally(consumer, {.code_count = kLayout.get_skipped_code(), .max_number_count = 100});
-    tally.set_row_codes(codes);
+    tally.set_rows(codes);
     append_cells(tally);
     tally.flush_counts();
   });

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "jobs/checks/cell_keys.h"
+#include "jobs/inspect/cell_keys.h"
 
 namespace exactsplit {
 

@@ -1,4 +1,4 @@
-#include "jobs/checks/cell_keys.h"
+#include "jobs/inspect/cell_keys.h"
 
 #include <fmt/chrono.h>
 #include <zlib.h>

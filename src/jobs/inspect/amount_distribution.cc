@@ -1,0 +1,158 @@
+#include "jobs/inspect/amount_distribution.h"
+
+#include <algorithm>
+#include <cmath>
+#include <mutex>
+#include <set>
+
+#include "jobs/inspect/cell_key_histogram.h"
+#include "jobs/policy/row_chunks.h"
+#include "jobs/reuse/cached_step.h"
+#include "model/job.h"
+#include "shard/amount_reader.h"
+#include "shard/row_classes.h"
+
+namespace exactsplit {
+namespace {
+
+// The counters of a bin: its rows, and the low and the high bits of each y plus kWeightedAmountLimit.
+enum AmountCounter : uint8_t { kRowCount, kLowAmount, kHighAmount, kAmountCounterCount };
+constexpr int kLowAmountBitCount = 23;
+constexpr double kMaxLevelValue = 1 << 20;
+
+CellKeyHistogram create_histogram() { return {kAmountCounterCount, CellKeyHistogram::kMaxBinCount}; }
+
+CellKeyHistogram sum_histograms(std::span<const ByteView> partials) {
+  CellKeyHistogram histogram = create_histogram();
+  for (const ByteView partial : partials) histogram.add_encoded_histogram(partial);
+  return histogram;
+}
+
+CellKey get_amount_key(int64_t amount) { return get_number_key(static_cast<double>(amount)); }
+
+// Calls visit_chunk(rows, classes, amounts) on several threads.
+void visit_amounts(const JobContext& context, RowRange shard, const auto& visit_chunk) {
+  visit_classified_chunks(context, shard, context.job->settings.list_summed_columns(),
+                          [&](RowRange rows, std::span<const uint8_t> classes) {
+                            visit_chunk(rows, classes, read_chunk_amounts(context, rows, classes).amounts);
+                          });
+}
+
+class AmountStep final : public SummaryStep {
+ public:
+  AmountStep(const JobContext& context, double progress)
+      : SummaryStep("amounts", {progress, progress}), context_(context) {}
+
+  Bytes compute_partial(const TileTask& /*task*/, RowRange shard) override {
+    std::mutex mutex;
+    CellKeyHistogram sum = create_histogram();
+    visit_amounts(context_, shard, [&](RowRange, std::span<const uint8_t> classes, std::span<const int64_t> amounts) {
+      CellKeyHistogram histogram = create_histogram();
+      for (size_t row = 0; row < amounts.size(); ++row) {
+        if (classes[row] == kFilteredRowClass) continue;
+        uint64_t* counters = histogram.get_counters(get_amount_key(amounts[row]));
+        const auto offset_amount = static_cast<uint64_t>(amounts[row] + kWeightedAmountLimit);
+        ++counters[kRowCount];
+        counters[kLowAmount] += offset_amount % (uint64_t{1} << kLowAmountBitCount);
+        counters[kHighAmount] += offset_amount >> kLowAmountBitCount;
+      }
+      const Bytes encoded = histogram.encode_histogram();
+      const std::scoped_lock lock(mutex);
+      sum.add_encoded_histogram(encoded);
+    });
+    return sum.encode_histogram();
+  }
+
+  Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
+    return sum_histograms(partials).encode_histogram();
+  }
+
+ private:
+  const JobContext& context_;
+};
+
+}  // namespace
+
+std::vector<uint8_t> AmountRanges::list_row_ranges(const JobContext& context, RowRange shard) const {
+  std::vector<uint8_t> indices(shard.size());
+  visit_amounts(context, shard, [&](RowRange rows, std::span<const uint8_t>, std::span<const int64_t> amounts) {
+    std::ranges::transform(amounts, indices.data() + (rows.begin - shard.begin), [this](int64_t amount) {
+      return std::ranges::count_if(edges, [key = get_amount_key(amount)](CellKey edge) { return edge <= key; });
+    });
+  });
+  return indices;
+}
+
+std::unique_ptr<Step> AmountDistribution::create_step(const JobContext& context, double progress) {
+  if (!context.job->settings.has_outcome()) return nullptr;
+  return create_cached_step(std::make_unique<AmountStep>(context, progress), context,
+                            compute_row_class_digest(context));
+}
+
+AmountDistribution::AmountDistribution(const ResultEntries& decision) {
+  const ByteView encoded = SummaryStep::get_sum(decision);
+  double preceding_row_count = 0;
+  Int128 origin = 0;
+  for (const auto& [first_key, counters] : sum_histograms({&encoded, 1}).list_bins()) {
+    const Int128 sum = (Int128{counters[kHighAmount]} << kLowAmountBitCount) + counters[kLowAmount];
+    if (bins_.empty()) origin = sum / counters[kRowCount];
+    const auto row_count = static_cast<double>(counters[kRowCount]);
+    bins_.push_back({first_key, row_count, static_cast<double>(sum - origin * counters[kRowCount]) / row_count,
+                     preceding_row_count + row_count / 2});
+    preceding_row_count += row_count;
+  }
+}
+
+AmountRanges AmountDistribution::select_ranges(size_t range_count) const {
+  std::set<size_t> ends = {bins_.size()};
+  while (ends.size() < std::min(range_count, bins_.size())) {
+    const auto value = ends.size() % 2 == 1 ? &Bin::mean_rank : &Bin::mean_amount;
+    std::pair<double, size_t> best_cut = {-1, 0};  // The explained sum of squares, and the first bin on the right.
+    for (size_t begin = 0; const size_t end : ends) {
+      double row_count = 0;
+      double sum = 0;
+      for (const Bin& bin : std::span(bins_).first(end).subspan(begin)) {
+        row_count += bin.row_count;
+        sum += bin.row_count * bin.*value;
+      }
+      double left_row_count = 0;
+      double left_deviation = 0;
+      for (size_t index = std::exchange(begin, end); index + 1 < end; ++index) {
+        left_row_count += bins_[index].row_count;
+        left_deviation += bins_[index].row_count * (bins_[index].*value - sum / row_count);
+        const double gain =
+            left_deviation * left_deviation * row_count / (left_row_count * (row_count - left_row_count));
+        best_cut = std::max(best_cut, {gain, index + 1});
+      }
+    }
+    ends.insert(best_cut.second);
+  }
+  ends.erase(bins_.size());
+  AmountRanges ranges;
+  for (const size_t end : ends) ranges.edges.push_back(bins_[end].first_key);
+  return ranges;
+}
+
+AmountRanges AmountDistribution::isolate_mode() const {
+  const auto mode = std::ranges::max_element(bins_, {}, &Bin::row_count);
+  return {{mode->first_key, mode + 1 == bins_.end() ? UINT64_MAX : (mode + 1)->first_key}};
+}
+
+OutcomeLevels AmountDistribution::compute_levels(const AmountRanges& ranges) const {
+  if (ranges.edges.empty()) return {};
+  std::vector<double> means(ranges.edges.size() + 1);
+  std::vector<double> row_counts(means.size());
+  for (const Bin& bin : bins_) {
+    const size_t index = std::ranges::upper_bound(ranges.edges, bin.first_key) - ranges.edges.begin();
+    row_counts[index] += bin.row_count;
+    means[index] += bin.row_count * bin.mean_amount;
+  }
+  std::ranges::transform(means, row_counts, means.begin(), std::divides());
+  OutcomeLevels levels{std::vector<int64_t>(means.size())};
+  std::ranges::transform(means, levels.values.begin(), [&](double mean) {
+    return std::llround(kMaxLevelValue * (mean - means.front()) / (means.back() - means.front()));
+  });
+  return levels;
+}
+
+}  // namespace exactsplit
