@@ -116,6 +116,7 @@ std::string Participant::describe_stall() const {
     return fmt::format("worker {} has completed no task for over {:g} s", address,
                        state_.get_timeouts().get_stall_timeout());
   }
+  if (sequencer_ && sequencer_->awaits_other_job()) return "waiting for another job that counts the same rows";
   return monitor_ ? monitor_->describe_churn() : "";
 }
 

@@ -29,8 +29,8 @@ class ExtendedStep final : public Step, public BlockLoading {
     return select_step(task).look_up_tile(convert_task(task), is_owner);
   }
 
-  bool awaits_other_job(std::span<const TileTask> tasks) override {
-    return step_->awaits_other_job(
+  OtherJobWait check_other_jobs(std::span<const TileTask> tasks) override {
+    return step_->check_other_jobs(
         {tasks.begin(), std::ranges::lower_bound(tasks, first_extension_index_, {}, &TileTask::tile_index)});
   }
 

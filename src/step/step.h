@@ -29,6 +29,12 @@ class PartialBuilder {
   virtual std::optional<Bytes> flush() = 0;
 };
 
+enum class OtherJobWait : uint8_t {
+  kNone,
+  kIdle,       // The step waits, and the other job has started no task since the previous lookup round.
+  kAdvancing,  // The step waits, and the other job has.
+};
+
 // One round of the pattern: compute locally, merge by tile, finalize at the owner, merge small results.
 // A tile's result depends on no other tile, so it stays valid whichever workers are lost. A step knows nothing of
 // workers, epochs or failures. All methods are called concurrently, and any call may be
@@ -46,9 +52,9 @@ class Step {
   // a tile with parts starts, in each epoch. The tile's result may then omit the entries of cached parts.
   virtual TileLookup look_up_tile(const TileTask& /*task*/, bool /*is_owner*/) { return {}; }
 
-  // Returns whether another job is about to cache much of what `tasks` lack. The lookup is repeated while any member
-  // returns true, so that must end.
-  virtual bool awaits_other_job(std::span<const TileTask> /*tasks*/) { return false; }
+  // Returns whether another job is about to cache much of what `tasks` lack. Each lookup round calls it once. The
+  // lookup is repeated while any member waits, so that must end.
+  virtual OtherJobWait check_other_jobs(std::span<const TileTask> /*tasks*/) { return OtherJobWait::kNone; }
 
   // Requests what tasks will need from other members, while the lookup is in progress. `shards` are those of the row
   // group, beginning with this member's. Returns at once.

@@ -24,7 +24,7 @@ std::vector<ResultDigest> list_column_digests(const JobContext& context, const R
     writer.write_string(get_name(column.kind));
     writer.write_string(context.dataset->encode_column_rules(column.name, column.kind == ColumnKind::kCategorical));
     writer.write_varint(context.dataset->get_reader_version());
-    writer.write_varint(context.job->settings.format);
+    writer.write_fixed(context.job->settings.format >= 2);
     writer.write_varint(context.job->max_bins);
     digests.push_back(results.compute_group_digest(writer.take_bytes()));
   }
@@ -58,15 +58,13 @@ class FrozenColumns::LookupStep final : public Step {
     return lookup;
   }
 
-  bool awaits_other_job(std::span<const TileTask> /*tasks*/) override {
-    columns_.claim_.begin_claim();
-    const bool should_wait = std::ranges::any_of(columns_.claim_.list_preceding_claims(), [this](const auto& claim) {
-      const auto is_claimed = [&](const ResultDigest& digest) { return claim->columns.contains(digest); };
-      return claim->columns.size() <= 2 * columns_.column_digests_.size() &&
-             std::ranges::all_of(columns_.column_digests_, is_claimed);
-    });
-    columns_.claim_.renew_claim(/*is_ready=*/!should_wait);
-    return should_wait;
+  OtherJobWait check_other_jobs(std::span<const TileTask> /*tasks*/) override {
+    const auto has_all_columns = [this](const auto& claim) {
+      return std::ranges::all_of(columns_.column_digests_,
+                                 [&](const ResultDigest& digest) { return claim->columns.contains(digest); });
+    };
+    return columns_.claim_.begin_lookup_round(
+        [&](const ClaimList& claims) { return std::ranges::any_of(claims, has_all_columns); });
   }
 
   Bytes compute_partial(const TileTask& /*task*/, RowRange /*shard*/) override {

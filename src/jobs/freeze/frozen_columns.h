@@ -25,7 +25,7 @@ class FrozenColumns {
   [[nodiscard]] std::optional<Manifest> read_decision(const ResultEntries& decision) const;
 
   // Call it before each step of freezing.
-  void renew_claim() { claim_.renew_claim(/*is_ready=*/true); }
+  void renew_claim() { claim_.record_task(); }
   // Does nothing if the manifest is too large for one decision.
   void insert_manifest(const Manifest& manifest) const;
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
+#include <functional>
 #include <memory>
 #include <set>
 #include <vector>
@@ -15,13 +17,19 @@ struct ClaimedHistograms {
   std::set<ResultDigest> nodes;
 };
 
-// Tells the other jobs on this worker what a step counts, so that they can wait for its histograms. A job may wait for
-// one of at least its priority that is ready to count, or that comes first by priority and id. A job that waits is not
-// ready, so no cycle of waits lasts. Thread-safe.
+using ClaimList = std::vector<std::shared_ptr<const ClaimedHistograms>>;
+
+// Tells the other jobs on this worker what a step counts, so that they can wait for its histograms. A job waits only
+// for one of at least its priority that precedes it in this order:
+//   1. the steps that count or are in their first lookup round, and so wait for nobody;
+//   2. the steps that repeat their lookup, by priority and then by job id.
+// A job's root decides whether a lookup is repeated. So all members agree on the order, whichever other jobs each of
+// them runs, and waits form no cycle. Thread-safe.
 class CountingClaim {
  public:
   using Clock = std::chrono::steady_clock;
-  // A claim is ignored once its step has started no task on this worker for this long.
+  // A claim is ignored before its first round, and once its step has begun no round or task on this worker for this
+  // long.
   static constexpr std::chrono::seconds kTimeout{5};
 
   // The claim lasts until it is destroyed. `context` must outlive it.
@@ -30,23 +38,26 @@ class CountingClaim {
   CountingClaim& operator=(const CountingClaim&) = delete;
   ~CountingClaim();
 
-  // Call it with each task of the step. Other jobs ignore the claim until then.
-  void renew_claim(bool is_ready, Clock::time_point now = Clock::now());
-  // Begins the claim as ready, unless it has begun. Of two steps that then list claims, at least one sees the other.
-  void begin_claim();
+  // Call it with each task of the step.
+  void record_task(Clock::time_point now = Clock::now());
 
-  // Returns the claims that this job may wait for.
-  [[nodiscard]] std::vector<std::shared_ptr<const ClaimedHistograms>> list_preceding_claims(
-      Clock::time_point now = Clock::now()) const;
+  // Call it in each lookup round. The step waits if `is_worth_waiting` accepts the preceding claims that do not have
+  // far more columns. Of two steps in their first rounds, the later one sees the earlier one.
+  OtherJobWait begin_lookup_round(const std::function<bool(const ClaimList&)>& is_worth_waiting,
+                                  Clock::time_point now = Clock::now());
 
  private:
   struct Registry;
+
+  [[nodiscard]] bool is_preceded_by(const CountingClaim& other, Clock::time_point now) const;
 
   const JobContext& context_;
   std::shared_ptr<const ClaimedHistograms> histograms_;
   std::shared_ptr<Registry> registry_;
   // Guarded by the registry's mutex.
-  bool is_ready_ = false;
+  bool repeats_lookup_ = false;
+  uint64_t task_time_ = 0;           // The logical time of the latest task of this step, or of one that precedes it.
+  uint64_t reported_task_time_ = 0;  // Its value in the previous round.
   Clock::time_point expiry_time_ = Clock::time_point::min();
 };
 

@@ -125,27 +125,23 @@ void HistogramStep::pin_parents(const TileTask& task, TileLookup& lookup) {
   }
 }
 
-bool HistogramStep::awaits_other_job(std::span<const TileTask> tasks) {
-  if (!claim_) return false;
-  claim_->begin_claim();
-  const bool should_wait = is_mostly_claimed(*claim_, tasks);
-  claim_->renew_claim(/*is_ready=*/!should_wait);
-  return should_wait;
+OtherJobWait HistogramStep::check_other_jobs(std::span<const TileTask> tasks) {
+  if (!claim_) return OtherJobWait::kNone;
+  return claim_->begin_lookup_round([&](const ClaimList& claims) { return is_mostly_claimed(claims, tasks); });
 }
 
-// Waiting pays if it halves this step's work, and the other steps do not read far more columns.
-bool HistogramStep::is_mostly_claimed(const CountingClaim& own_claim, std::span<const TileTask> tasks) const {
-  std::vector<std::shared_ptr<const ClaimedHistograms>> claims = own_claim.list_preceding_claims();
-  std::erase_if(claims, [&](const auto& claim) { return claim->columns.size() > 2 * input_.columns.size(); });
-  if (claims.empty()) return false;
+// Waiting pays if it halves this step's work.
+bool HistogramStep::is_mostly_claimed(const ClaimList& claims, std::span<const TileTask> tasks) const {
   double cell_count = 0;
   double claimed_cell_count = 0;
   for (const TileTask& task : tasks) {
     const TileWork work = plan_work(task);
-    auto column_claims = claims;
-    std::erase_if(column_claims, [&](const auto& claim) {
-      return !claim->columns.contains(cache_.get_column_digest(work.columns.begin));
-    });
+    // A tile counts one range of columns, so only a claim of all of them saves its work.
+    ClaimList column_claims = claims;
+    for (size_t index = work.columns.begin; index < work.columns.end; ++index) {
+      std::erase_if(column_claims,
+                    [&](const auto& claim) { return !claim->columns.contains(cache_.get_column_digest(index)); });
+    }
     for (const uint32_t node_index : list_counted_nodes(task.tile_index, work)) {
       const std::optional<ResultDigest>& digest = cache_.get_node_digest(node_index);
       const auto has_node = [&](const auto& claim) { return digest && claim->nodes.contains(*digest); };
@@ -169,7 +165,7 @@ Bytes HistogramStep::compute_partial(const TileTask& task, RowRange shard) {
 }
 
 std::unique_ptr<PartialBuilder> HistogramStep::create_builder(const TileTask& task) {
-  if (claim_) claim_->renew_claim(/*is_ready=*/true);
+  if (claim_) claim_->record_task();
   const TileWork work = plan_work(task);
   return counter_.create_builder(
       get_columns(work.columns),
@@ -215,7 +211,7 @@ Bytes HistogramStep::merge_partials(const TileTask& task, std::span<const ByteVi
 }
 
 TileResult HistogramStep::finalize_tile(const TileTask& task, std::span<const ByteView> partials) {
-  if (claim_) claim_->renew_claim(/*is_ready=*/true);
+  if (claim_) claim_->record_task();
   const TileWork work = plan_work(task);
   std::vector<ByteView> histograms(partials.begin(), partials.end());
   const std::vector<uint64_t> sums = take_column_sums(histograms, work.has_column_sums ? work.columns.size() : 0);

@@ -37,7 +37,7 @@ class HistogramStep : public Step, public BlockLoading {
  public:
   [[nodiscard]] StepLayout get_layout() const final { return layout_; }
   TileLookup look_up_tile(const TileTask& task, bool is_owner) final;
-  bool awaits_other_job(std::span<const TileTask> tasks) final;
+  OtherJobWait check_other_jobs(std::span<const TileTask> tasks) final;
   void prefetch_row_state(std::span<const RowRange> shards) final;
   Bytes compute_partial(const TileTask& task, RowRange shard) final;
   std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) final;
@@ -64,7 +64,7 @@ class HistogramStep : public Step, public BlockLoading {
   [[nodiscard]] std::vector<uint32_t> list_counted_nodes(uint32_t tile_index, const TileWork& work) const;
   [[nodiscard]] TileFinalizer create_finalizer(uint32_t tile_index);
   [[nodiscard]] ResultKey get_column_sum_key(size_t column_index) const;
-  [[nodiscard]] bool is_mostly_claimed(const CountingClaim& own_claim, std::span<const TileTask> tasks) const;
+  [[nodiscard]] bool is_mostly_claimed(const ClaimList& claims, std::span<const TileTask> tasks) const;
   void look_up_histograms(const TileTask& task, TileLookup& lookup);
   void look_up_column_sums(const TileTask& task, TileLookup& lookup) const;
   void pin_parents(const TileTask& task, TileLookup& lookup);

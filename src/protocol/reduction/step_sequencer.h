@@ -38,6 +38,8 @@ class StepSequencer {
   // Returns null between steps.
   [[nodiscard]] const TileReducer* get_reducer() const { return reducer_ ? &*reducer_ : nullptr; }
   [[nodiscard]] bool has_pending_task() const;
+  // Returns whether the root has had the step's lookup repeated.
+  [[nodiscard]] bool awaits_other_job() const { return start_.round() > 0 && !start_.ends_lookup(); }
   [[nodiscard]] bool is_complete() const { return state_ == State::kComplete; }
   // Requires get_reducer().
   [[nodiscard]] const StepLayout& get_layout() const { return step_->layout; }

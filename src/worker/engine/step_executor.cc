@@ -120,12 +120,17 @@ void StepExecutor::submit_task(Activity activity, StepToken token, const TileTas
     work();
     record_task_times();
   };
+  submit_untimed_task(activity, token, task, shard, std::move(timed_work), rank);
+}
+
+void StepExecutor::submit_untimed_task(Activity activity, StepToken token, const TileTask& task, RowRange shard,
+                                       std::function<void()> work, TaskRank rank) {
   const ScanTask scan{activity == Activity::kCount ? task.scan_position : ScanPosition(),
                       rank == TaskRank::kIdleThread};
   // Lower tiles run first, so a tile is merged and scored while its counts are still in the CPU's cache.
   loader_->get_task_queue().submit_task(
       (uint64_t{static_cast<uint8_t>(rank)} << 32) + task.tile_index + 1,
-      guard_task<std::shared_lock<std::shared_mutex>>(step_mutex_, token, shard, std::move(timed_work)),
+      guard_task<std::shared_lock<std::shared_mutex>>(step_mutex_, token, shard, std::move(work)),
       {activity, task.tile_index}, scan);
 }
 
@@ -246,25 +251,30 @@ void StepExecutor::start_action(LookUpTiles action) {
                                      epoch_.plan->get_row_groups().get_width() > 1
                                  ? announcement_
                                  : nullptr;
-  submit_task(Activity::kFinalize, token, {}, {},
-              [this, counted_tiles, generation = generation_.load(), action = std::move(action)] {
-                // First, so that the lookup finds all that the other job has finished by then.
-                const bool awaits_other_job = step_->awaits_other_job(action.tasks);
-                TilesLookedUp result{std::vector<TileLookup>(action.tasks.size()), awaits_other_job};
-                context_->task_runner->run_parallel(action.tasks.size(), [&](size_t index) {
-                  if (generation != generation_) return;
-                  const TileTask& task = action.tasks[index];
-                  take_task_times();
-                  result.tiles[index] = step_->look_up_tile(task, action.owned_tiles.contains(task.tile_index));
-                  result.tiles[index].tile_index = task.tile_index;
-                  if (!result.tiles[index].entries.empty()) record_task_times();
-                });
-                std::erase_if(result.tiles, [](const TileLookup& tile) { return tile.parts.empty(); });
-                callbacks_.post_reply([token = action.token, result = std::move(result)](Participant& participant) {
-                  participant.handle_lookup_result(token, result);
-                });
-                if (counted_tiles && !awaits_other_job) step_->prefetch_row_state(counted_tiles->shards);
-              });
+  submit_untimed_task(
+      Activity::kFinalize, token, {}, {},
+      [this, counted_tiles, generation = generation_.load(), action = std::move(action)] {
+        take_task_times();
+        // First, so that the lookup finds all that the other job has finished by then.
+        const OtherJobWait wait = step_->check_other_jobs(action.tasks);
+        const bool awaits_other_job = wait != OtherJobWait::kNone;
+        TilesLookedUp result{std::vector<TileLookup>(action.tasks.size()), awaits_other_job};
+        context_->task_runner->run_parallel(action.tasks.size(), [&](size_t index) {
+          if (generation != generation_) return;
+          const TileTask& task = action.tasks[index];
+          take_task_times();
+          result.tiles[index] = step_->look_up_tile(task, action.owned_tiles.contains(task.tile_index));
+          result.tiles[index].tile_index = task.tile_index;
+          if (!result.tiles[index].entries.empty()) record_task_times();
+        });
+        std::erase_if(result.tiles, [](const TileLookup& tile) { return tile.parts.empty(); });
+        callbacks_.post_reply([token = action.token, result = std::move(result)](Participant& participant) {
+          participant.handle_lookup_result(token, result);
+        });
+        if (counted_tiles && !awaits_other_job) step_->prefetch_row_state(counted_tiles->shards);
+        // Recorded time counts as progress. A wait is none, unless the other job works on what this one lacks.
+        if (wait != OtherJobWait::kIdle) record_task_times();
+      });
 }
 
 void StepExecutor::start_action(AnnounceTiles action) {
@@ -329,13 +339,13 @@ void StepExecutor::start_action(ComputeTile action) {
   submit_shard_loop(accumulator, TaskRank::kTile);
 }
 
-// A holder may be unable to see the files of other members, so each checks its own in its first task.
+// A holder may be unable to see the files of other members, so each checks its own in its first task. That task may be
+// stolen, so a thief that reads the files checks them too. Every job validates its rows in such a tile.
 RangeSet StepExecutor::select_checked_rows(const ComputeTile& action) const {
-  const bool is_shared = epoch_.plan->get_row_groups().get_width() > 1;
-  if (is_shared ? action.is_stolen || action.task.tile_index != announcement_->tile_indices.front()
-                : action.task.tile_index != 0) {
-    return {};
-  }
+  const bool is_wide = epoch_.plan->get_row_groups().get_width() > 1;
+  const bool is_shared = is_wide && !action.is_stolen;
+  if (action.task.tile_index != (is_shared ? announcement_->tile_indices.front() : 0)) return {};
+  if (is_wide && action.is_stolen && step_->get_layout().tiles.front().column_group) return {};
   RangeSet rows;
   for (const RowRange range : is_shared ? epoch_.plan->list_rows(epoch_.slot) : action.shards) rows.insert(range);
   return rows;

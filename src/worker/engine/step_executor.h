@@ -60,6 +60,9 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
                                    std::function<void()> work);
   void submit_task(Activity activity, StepToken token, const TileTask& task, RowRange shard, std::function<void()> work,
                    TaskRank rank = TaskRank::kTile);
+  // The same, for work that calls record_task_times itself.
+  void submit_untimed_task(Activity activity, StepToken token, const TileTask& task, RowRange shard,
+                           std::function<void()> work, TaskRank rank = TaskRank::kTile);
   void post_task_error(StepToken token, const std::exception& exception, RowRange shard);
   void run_handler(const ExchangeHeader& request, const std::function<void()>& call);
   void record_task_times();

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+#include <random>
+
 #include "input/inspection/file_inspection.h"
 #include "jobs/reuse/counting_claim.h"
 #include "jobs/reuse/node_digests.h"
@@ -117,29 +120,31 @@ TEST_F(ResultCacheTest, IdentifiesANodeByTheBinsThatItsPathAllows) {
   EXPECT_NE(digest_left_leaf({{&other_edges, 1, false}, {&second, 0, true}}), expected);
 }
 
-TEST_F(ResultCacheTest, WaitsForALaterJobThatHasLookedFirstUntilThatWaits) {
+OtherJobWait begin_round(CountingClaim& claim, CountingClaim::Clock::time_point now = {}) {
+  return claim.begin_lookup_round([](const ClaimList& /*claims*/) { return true; }, now);
+}
+
+TEST_F(ResultCacheTest, WaitsForALaterJobThatHasLookedFirstUntilThatRepeatsItsLookup) {
   const TestJob later_job(cache_, "c");
   CountingClaim claim(job_.context, {});
   CountingClaim later_claim(later_job.context, {});
-  const auto now = CountingClaim::Clock::now();
-  later_claim.begin_claim();
-  EXPECT_THAT(later_claim.list_preceding_claims(now), testing::IsEmpty());
-  claim.begin_claim();
-  EXPECT_THAT(claim.list_preceding_claims(now), testing::SizeIs(1));
-  later_claim.renew_claim(/*is_ready=*/false);
-  later_claim.begin_claim();
-  EXPECT_THAT(claim.list_preceding_claims(now), testing::IsEmpty());
+  EXPECT_EQ(begin_round(later_claim), OtherJobWait::kNone);
+  EXPECT_EQ(begin_round(claim), OtherJobWait::kIdle);
+  // Only another member has made the later job wait.
+  later_claim.begin_lookup_round([](const ClaimList& /*claims*/) { return false; }, {});
+  EXPECT_EQ(begin_round(claim), OtherJobWait::kNone);
 }
 
 TEST_F(ResultCacheTest, WaitsOnlyForActiveClaimsThatCannotWaitInTurn) {
   const auto now = CountingClaim::Clock::now();
-  const CountingClaim claim(job_.context, {});
-  const auto is_awaited = [&](const std::string& id, JobPriority priority, bool is_ready, auto age) {
+  CountingClaim claim(job_.context, {});
+  const auto is_awaited = [&](const std::string& id, JobPriority priority, bool is_counting, auto age) {
     const TestJob other_job(cache_, id, priority);
     CountingClaim other_claim(other_job.context, {});
-    EXPECT_THAT(claim.list_preceding_claims(now), testing::IsEmpty());
-    other_claim.renew_claim(is_ready, now - age);
-    return !claim.list_preceding_claims(now).empty();
+    EXPECT_EQ(begin_round(claim, now), OtherJobWait::kNone);
+    for (int round = 0; round < 2; ++round) begin_round(other_claim, now - age);
+    if (is_counting) other_claim.record_task(now - age);
+    return begin_round(claim, now) != OtherJobWait::kNone;
   };
   constexpr std::chrono::seconds kRecent{1};
   EXPECT_TRUE(is_awaited("a", JobPriority::kNormal, false, kRecent));
@@ -148,6 +153,53 @@ TEST_F(ResultCacheTest, WaitsOnlyForActiveClaimsThatCannotWaitInTurn) {
   EXPECT_TRUE(is_awaited("c", JobPriority::kHigh, false, kRecent));
   EXPECT_FALSE(is_awaited("a", JobPriority::kLow, true, kRecent));
   EXPECT_FALSE(is_awaited("a", JobPriority::kNormal, true, CountingClaim::kTimeout));
+}
+
+TEST_F(ResultCacheTest, ReportsProgressOfAWaitOnlyAfterATaskOfTheAwaitedJob) {
+  const TestJob counting_job(cache_, "a");
+  const TestJob last_job(cache_, "c");
+  CountingClaim counting_claim(counting_job.context, {});
+  CountingClaim claim(job_.context, {});
+  CountingClaim last_claim(last_job.context, {});
+  for (int task_index = 0; task_index < 2; ++task_index) {
+    counting_claim.record_task({});
+    for (const OtherJobWait expected : {OtherJobWait::kAdvancing, OtherJobWait::kIdle, OtherJobWait::kIdle}) {
+      EXPECT_EQ(begin_round(claim), expected);
+      EXPECT_EQ(begin_round(last_claim), expected);
+    }
+  }
+}
+
+// Each member of a job accepts or declines the preceding claims at random, and the job waits if any member does.
+TEST_F(ResultCacheTest, NeverLetsAllJobsWaitWhicheverWorkersRunThem) {
+  constexpr uint32_t kJobCount = 5;
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    std::mt19937 random(seed);
+    std::deque<Cache> workers;
+    for (int index = 0; index < 3; ++index) workers.emplace_back(CacheOptions{.memory_bytes = 8 << 20});
+    std::deque<TestJob> members;
+    std::array<std::deque<CountingClaim>, kJobCount> claims;
+    for (uint32_t job_index = 0; job_index < kJobCount; ++job_index) {
+      const auto priority = random() % 4 == 0 ? JobPriority::kHigh : JobPriority::kNormal;
+      for (Cache& worker : workers) {
+        if (&worker != &workers[job_index % workers.size()] && random() % 2 == 0) continue;
+        const TestJob& member = members.emplace_back(worker, std::to_string(job_index), priority);
+        claims[job_index].emplace_back(member.context, ClaimedHistograms());
+      }
+    }
+    const auto repeats_lookup = [&](std::deque<CountingClaim>& member_claims) {
+      const auto is_waiting = [&](CountingClaim& claim) {
+        return claim.begin_lookup_round([&](const ClaimList&) { return random() % 2 == 0; }, {}) != OtherJobWait::kNone;
+      };
+      return std::ranges::count_if(member_claims, is_waiting) > 0;
+    };
+    for (auto& member_claims : claims) repeats_lookup(member_claims);
+    for (auto& member_claims : claims) repeats_lookup(member_claims);
+    const auto may_wait = [](auto& member_claims) {
+      return std::ranges::any_of(member_claims, [](auto& claim) { return begin_round(claim) != OtherJobWait::kNone; });
+    };
+    EXPECT_TRUE(std::ranges::any_of(claims, [&](auto& job) { return !may_wait(job); })) << seed;
+  }
 }
 
 }  // namespace
