@@ -9,7 +9,7 @@
 namespace exactsplit {
 namespace {
 
-constexpr ByteView kMagic = "XSBLOCK1";
+constexpr ByteView kMagic = "XSBLOCK2";  // A segment with another has no blocks, and is removed.
 constexpr uint64_t kContentSeed = 1;
 static_assert(kSegmentDataOffset % kSegmentPageBytes == 0);
 

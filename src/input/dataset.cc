@@ -18,6 +18,7 @@
 #include "input/cells/missing_numbers.h"
 #include "input/cells/partition_check.h"
 #include "input/cells/typed_sink.h"
+#include "input/column_resolver.h"
 #include "input/csv/csv_source.h"
 #include "input/inspection/file_inspection.h"
 #include "input/inventory/content_digest.h"
@@ -38,6 +39,10 @@ namespace {
 
 // Bounds the memory of a worker with very many shards, which then hashes their files' identities again.
 constexpr size_t kMaxIdentityCount = 4096;
+
+// Begins every RowIdentity, and so is part of the key of all that outlives a worker: blocks, orders, anchors, column
+// sums and the objects of `prepare --output`. Change it when an earlier release may have stored wrong data.
+constexpr std::string_view kRowIdentityFormat = "rows 2\n";
 
 [[noreturn]] void throw_missing_column(const Inventory& inventory, const InputFile& file,
                                        const std::string& column_name) {
@@ -124,15 +129,20 @@ class Dataset::Implementation {
         synthetic_source_(*inventory_),
         partition_values_(select_partitioned_files(inventory), job.input.text_partitions, job.input.typed_partitions),
         column_order_(inventory_->column_order),
-        optional_columns_(job.input.optional_columns.begin(), job.input.optional_columns.end()),
+        input_columns_{.reader_version = inventory_->reader_version,
+                       .number_format = csv_options_.syntax.number_format,
+                       .optional_names = {job.input.optional_columns.begin(), job.input.optional_columns.end()},
+                       .ambiguous_directory_texts = partition_values_.list_ambiguous_texts()},
         schema_digest_(compute_schema_digest(*inventory_)),
         ignores_uncounted_files_(reader_rules::kUncountedAbsentColumns.applies_to(inventory_->reader_version)) {
     csv_options_.reader_version = inventory_->reader_version;
     for (const JobColumn& column : job.columns) {
-      if (column.kind == ColumnKind::kCategorical) category_names_.insert(column.name);
+      if (column.kind == ColumnKind::kCategorical) input_columns_.categorical_names.insert(column.name);
     }
-    if (settings.treatment.strata) category_names_.insert(*settings.treatment.strata);
-    for (const FilterCondition& condition : job.settings.filter) filter_names_.insert(condition.column);
+    for (const FilterCondition& condition : job.settings.filter) input_columns_.filter_names.insert(condition.column);
+    for (const TableColumn& column : inventory_->table ? inventory_->table->columns : std::span<const TableColumn>()) {
+      if (get_nanoseconds_per_unit(column.type) > 0) input_columns_.timestamp_names.insert(column.name);
+    }
     std::set<std::vector<std::string>> empty_schemas;
     std::string_view directory;
     first_rows_.reserve(inventory_->files.size() + 1);
@@ -143,7 +153,7 @@ class Dataset::Implementation {
       const bool is_new_directory = std::exchange(directory, get_directory(file.uri)) != get_directory(file.uri);
       if (is_new_directory && !job.input.is_unchecked_replay() && !inventory_->table) {
         for (PartitionColumn& partition : parse_partition_columns(file.uri))
-          checked_partition_names_.insert(std::move(partition.name));
+          input_columns_.checked_partition_names.insert(std::move(partition.name));
       }
       if (!file.column_names.empty() && !ignores_uncounted_files_ &&
           (file.uri.find('=') != std::string::npos || empty_schemas.insert(file.column_names).second)) {
@@ -196,18 +206,19 @@ class Dataset::Implementation {
 
   // Returns the text of a column that `file` lacks: that of a partition directory, or the empty one. `is_uncounted`
   // returns whether the job counts none of the rows.
-  [[nodiscard]] std::string get_absent_text(const InputFile& file, const std::string& column_name, bool is_declared,
+  [[nodiscard]] std::string get_absent_text(const InputFile& file, const ColumnRules& rules,
                                             const std::function<bool()>& is_uncounted) const {
     if (!inventory_->table) {
-      if (std::optional<std::string> text = partition_values_.find_text(file.uri, column_name, is_declared)) {
-        if (!is_declared && category_names_.contains(column_name))
-          partition_values_.check_unambiguous_categories(column_name);
-        return std::move(*text);
+      if (std::optional<std::string> text = partition_values_.find_text(file.uri, rules.name, rules.is_declared())) {
+        if (rules.ambiguous_directory_text.empty()) return std::move(*text);
+        throw_invalid_input(
+            R"(cannot read partition column {}: its directories, such as {}, may be text or decimals; declare it in )"
+            R"(types (--type) as "text" or "number")",
+            quote_text(rules.name), quote_text(rules.ambiguous_directory_text));
       }
     }
-    if (optional_columns_.contains(column_name) || (ignores_uncounted_files_ && !inventory_->table && is_uncounted()))
-      return "";
-    throw_missing_column(*inventory_, file, column_name);
+    if (rules.is_optional || (ignores_uncounted_files_ && !inventory_->table && is_uncounted())) return "";
+    throw_missing_column(*inventory_, file, rules.name);
   }
 
   // Covers the rules of all columns. Every read checks the columns of the files without rows, so they are among them.
@@ -224,21 +235,8 @@ class Dataset::Implementation {
     writer.write_varint(inventory_->reader_version);
     writer.write_fixed(uses_offset_indices_);
     // From reader version 4, the number format also applies to the texts of Parquet files and directories.
-    const NumberFormat& number_format = csv_options_.syntax.number_format;
-    writer.write_fixed(number_format.decimal_separator);
-    writer.write_fixed(number_format.thousands_separator.value_or('\0'));
-    writer.write_varint(number_format.symbols.size());
-    for (const std::string& symbol : number_format.symbols) writer.write_string(symbol);
+    write_number_format(input_columns_.number_format, writer);
     for (const Bytes& schema : empty_schemas) writer.write_string(schema);
-    return compute_sha256(writer.take_bytes());
-  }
-
-  [[nodiscard]] std::string compute_read_rules_digest(const Settings& settings) const {
-    ByteWriter writer;
-    writer.write_string(shared_rules_digest_);
-    writer.write_fixed(checked_partition_names_.empty());
-    writer.write_string(compute_cell_rules_digest(settings));
-    for (const std::string& name : optional_columns_) writer.write_string(name);
     return compute_sha256(writer.take_bytes());
   }
 
@@ -247,6 +245,7 @@ class Dataset::Implementation {
     const std::vector<FileSlice> slices = split_rows(rows);
     identity.segments.reserve(slices.size());
     ContentHasher hasher;
+    hasher.append_bytes(kRowIdentityFormat);
     FileEntryWriter entry_writer;
     std::optional<std::string_view> directory;
     Bytes columns = schema_digest_;
@@ -266,25 +265,18 @@ class Dataset::Implementation {
     return identity;
   }
 
-  // Refuses a file that contradicts its directory in a column on which the decisions of `settings` can depend.
-  void read_checked_column(const Settings& settings, const std::string& column_name, RowRange rows, ColumnSink& sink,
-                           const RowPredicate& is_ignored) {
-    const bool is_declared = settings.types.contains(column_name);
-    const bool is_compared = std::ranges::count(settings.filter, column_name, &FilterCondition::column) > 0;
-    const bool accepts_local_times =
-        sink.accepts_timestamps() && !is_declared && !is_compared && !filter_names_.contains(column_name);
-    const std::vector<FileSlice> slices =
-        read_column(column_name, rows, sink, is_declared, is_ignored, accepts_local_times);
-    if (!checked_partition_names_.contains(column_name) || !(is_compared || settings.is_value_column(column_name)))
-      return;
+  // Refuses a file that contradicts its directory, if the rules say so.
+  void read_checked_column(const ColumnRules& rules, RowRange rows, ColumnSink& sink, const RowPredicate& is_ignored) {
+    const std::vector<FileSlice> slices = read_column(rules, rows, sink, is_ignored);
+    if (!rules.directory_check) return;
     for (const FileSlice& slice : slices) {
       const uint64_t first_row = first_rows_[slice.file_index];
       for (PartitionColumn& partition : parse_partition_columns(inventory_->files[slice.file_index].uri)) {
-        if (partition.name != column_name) continue;
-        const bool accepts_float32 = !sink.is_numeric() || is_float32_equivalent(settings, column_name, partition.text);
+        if (partition.name != rules.name) continue;
+        const bool accepts_float32 =
+            !sink.is_numeric() || is_float32_equivalent(*rules.directory_check, partition.text);
         PartitionCheckSink check(std::move(partition.text), accepts_float32);
-        read_column(column_name, {first_row + slice.rows.begin, first_row + slice.rows.end}, check,
-                    /*is_declared=*/true, {});
+        read_column(rules, {first_row + slice.rows.begin, first_row + slice.rows.end}, check, {});
       }
     }
   }
@@ -298,30 +290,32 @@ class Dataset::Implementation {
     return constant == file.constants.end() ? nullptr : &*constant;
   }
 
-  void read_partition_value(const std::string& column_name, RowRange rows, bool is_declared, ColumnSink& sink) const {
+  void read_partition_value(const ColumnRules& rules, RowRange rows, ColumnSink& sink) const {
     const InputFile& file = inventory_->files[split_rows(rows).front().file_index];
     if (!inventory_->table) {
-      return append_constant(get_absent_text(file, column_name, is_declared, [] { return false; }), ValueType::kText,
-                             rows.size(), sink);
+      return append_constant(get_absent_text(file, rules, [] { return false; }), ValueType::kText, rows.size(), sink);
     }
-    const TableConstant& constant = *find_exact_constant(file, column_name);
+    const TableConstant& constant = *find_exact_constant(file, rules.name);
     const TableColumn& column = inventory_->table->columns[constant.column_index];
-    check_sink_accepts(sink, column.type, column_name, file.uri);
+    check_sink_accepts(sink, column.type, rules.name, file.uri);
     check_constant(column, constant.value, file.uri);
     append_constant(constant.value, column.type, rows.size(), sink);
   }
 
-  void check_empty_files(const std::string& column_name) const {
+  void check_empty_files(const ColumnRules& rules) const {
     for (const auto& [file, names] : empty_files_) {
-      if (!names.find_index(column_name, file->uri))
-        std::ignore = get_absent_text(*file, column_name, /*is_declared=*/true, [] { return true; });
+      if (!names.find_index(rules.name, file->uri))
+        std::ignore =
+            get_absent_text(*file, {.name = rules.name, .is_optional = rules.is_optional}, [] { return true; });
     }
   }
 
   // Returns the slices whose files store the column.
-  std::vector<FileSlice> read_column(const std::string& column_name, RowRange rows, ColumnSink& sink, bool is_declared,
-                                     const RowPredicate& is_ignored, bool accepts_local_times = false) {
-    check_empty_files(column_name);
+  std::vector<FileSlice> read_column(const ColumnRules& rules, RowRange rows, ColumnSink& sink,
+                                     const RowPredicate& is_ignored) {
+    const std::string& column_name = rules.name;
+    const bool accepts_local_times = sink.accepts_timestamps() && !rules.refuses_local_times;
+    check_empty_files(rules);
     const std::vector<FileSlice> slices = split_rows(rows);
     if (slices.empty()) return {};
     std::vector<FileSlice> stored_slices;
@@ -338,7 +332,7 @@ class Dataset::Implementation {
         RangeSet skipped_rows;
         RangeSet* const ignored_offsets = filtered_rows != nullptr ? filtered_rows->ignored_offsets : nullptr;
         const bool has_column =
-            source != nullptr ? source->read_column(slice, column_name, sink)
+            source != nullptr ? source->read_column(slice, rules, sink)
                               : parquet_source_.read_column({slice, classes, read.get(), accepts_local_times,
                                                              ignored_offsets != nullptr ? &skipped_rows : nullptr},
                                                             column_name, sink);
@@ -350,8 +344,8 @@ class Dataset::Implementation {
           continue;
         }
         const auto is_uncounted = [&] { return is_each_ignored(is_ignored, {offset, offset + slice.rows.size()}); };
-        append_constant(get_absent_text(inventory_->files[slice.file_index], column_name, is_declared, is_uncounted),
-                        ValueType::kText, slice.rows.size(), sink);
+        append_constant(get_absent_text(inventory_->files[slice.file_index], rules, is_uncounted), ValueType::kText,
+                        slice.rows.size(), sink);
       }
     } catch (const InvalidValueError& error) {
       const RowLocation location = locate_row(rows.begin + error.get_row_offset());
@@ -374,11 +368,8 @@ class Dataset::Implementation {
   CsvSource csv_source_;
   SyntheticSource synthetic_source_;
   PartitionValues partition_values_;
-  std::set<std::string> checked_partition_names_;
-  std::set<std::string> category_names_;  // The columns whose categories the job uses.
-  std::set<std::string> filter_names_;    // Of the job's own filter, which may differ from its policy's.
   ColumnNames column_order_;
-  std::set<std::string> optional_columns_;
+  InputColumns input_columns_;
   std::string schema_digest_;  // Empty unless the files are a table.
   std::string shared_rules_digest_;
   bool ignores_uncounted_files_;
@@ -398,20 +389,21 @@ class Dataset::Implementation {
 Dataset::Dataset(const std::shared_ptr<const Inventory>& inventory, const Job& job, InputStorage storage,
                  JobCache& cache, TaskRunner& task_runner, const Settings* policy_settings,
                  const std::vector<bool>& is_pruned)
-    : settings_(std::make_unique<Settings>(policy_settings != nullptr ? add_job_types(*policy_settings, job.settings)
-                                                                      : job.settings)),
-      implementation_(std::make_shared<Implementation>(inventory, is_pruned, job, std::move(storage), cache,
-                                                       task_runner, *settings_)),
-      read_rules_digest_(implementation_->compute_read_rules_digest(*settings_)) {}
+    : Dataset(policy_settings != nullptr ? add_job_types(*policy_settings, job.settings) : job.settings, inventory, job,
+              std::move(storage), cache, task_runner, is_pruned) {}
+
+Dataset::Dataset(Settings settings, const std::shared_ptr<const Inventory>& inventory, const Job& job,
+                 InputStorage storage, JobCache& cache, TaskRunner& task_runner, const std::vector<bool>& is_pruned)
+    : implementation_(std::make_shared<Implementation>(inventory, is_pruned, job, std::move(storage), cache,
+                                                       task_runner, settings)),
+      resolver_(std::make_shared<ColumnResolver>(std::move(settings), implementation_->input_columns_)) {}
 
 Dataset::Dataset(const Dataset& source, const Settings& settings)
-    : settings_(std::make_unique<Settings>(settings)),
-      implementation_(source.implementation_),
-      read_rules_digest_(implementation_->compute_read_rules_digest(settings)) {}
+    : implementation_(source.implementation_),
+      resolver_(std::make_shared<ColumnResolver>(settings, implementation_->input_columns_)) {}
 
-Dataset::Dataset(const Dataset& source, PartitionView /*view*/) : Dataset(source, *source.settings_) {
-  is_partition_view_ = true;
-}
+Dataset::Dataset(const Dataset& source, PartitionView /*view*/)
+    : implementation_(source.implementation_), resolver_(source.resolver_), is_partition_view_(true) {}
 
 Dataset::~Dataset() = default;
 
@@ -452,34 +444,16 @@ bool Dataset::is_remote() const { return implementation_->is_remote_; }
 uint32_t Dataset::get_reader_version() const { return implementation_->inventory_->reader_version; }
 
 CellRules Dataset::get_cell_rules(const std::string& column_name) const {
-  CellRules rules = create_cell_rules(*settings_, column_name);
-  rules.keeps_decimal_digits = reader_rules::kDecimalDigits.applies_to(get_reader_version());
-  rules.checks_missing_spellings =
-      reader_rules::kMissingSpellings.applies_to(get_reader_version()) && rules.type.kind == TypeKind::kUndeclared;
-  if (rules.checks_missing_spellings) rules.number_format = &get_number_format();
-  return rules;
+  return resolver_->resolve_rules(column_name).cells;
 }
 
 Bytes Dataset::encode_column_rules(const std::string& column_name, bool has_categories) const {
-  const CellRules rules = get_cell_rules(column_name);
+  ColumnRules rules = resolver_->resolve_rules(column_name);
+  if (!has_categories) rules.cells.normalizes_categories = false;
   ByteWriter writer;
   writer.write_string(implementation_->shared_rules_digest_);
-  writer.write_string(column_name);
-  writer.write_fixed(implementation_->optional_columns_.contains(column_name));
-  writer.write_fixed(settings_->types.contains(column_name));
-  writer.write_varint(static_cast<uint64_t>(rules.type.kind));
-  writer.write_string(rules.type.date_format);
-  writer.write_fixed(rules.type.is_added_to_policy);
-  writer.write_fixed(has_categories && rules.normalizes_categories);
-  // The result format decides whether a stored float32 contradicts its directory.
-  writer.write_varint(is_partition_column(column_name) ? settings_->format : 0);
-  writer.write_varint(rules.missing_texts.size());
-  for (const std::string& text : rules.missing_texts) writer.write_string(text);
+  write_column_rules(rules, writer);
   return writer.take_bytes();
-}
-
-bool Dataset::is_partition_column(const std::string& column_name) const {
-  return implementation_->checked_partition_names_.contains(column_name);
 }
 
 const StripeMap& Dataset::get_stripes() const {
@@ -494,7 +468,7 @@ uint32_t Dataset::get_column_group(const std::string& column_name) const {
   return matches.empty() ? compute_checksum(column_name) % kHashedGroupCount : matches.front() / kGroupColumnCount;
 }
 
-const NumberFormat& Dataset::get_number_format() const { return implementation_->csv_options_.syntax.number_format; }
+const NumberFormat& Dataset::get_number_format() const { return implementation_->input_columns_.number_format; }
 
 RangeSet Dataset::find_readable_rows() const {
   const std::vector<InputFile>& files = implementation_->inventory_->files;
@@ -689,8 +663,8 @@ TextColumn Dataset::read_texts(const std::string& column_name, RowRange rows, co
 
 bool Dataset::is_column_unambiguous(const std::string& column_name) const {
   try {
-    implementation_->check_empty_files(column_name);
-    if (!implementation_->checked_partition_names_.contains(column_name)) return true;
+    implementation_->check_empty_files(resolver_->resolve_rules(column_name));
+    if (!implementation_->input_columns_.checked_partition_names.contains(column_name)) return true;
     for (const InputFile& file : implementation_->inventory_->files)
       std::ignore = implementation_->partition_values_.find_text(file.uri, column_name);
     return true;
@@ -702,13 +676,11 @@ bool Dataset::is_column_unambiguous(const std::string& column_name) const {
 
 void Dataset::read_cells(const std::string& column_name, RowRange rows, ColumnSink& sink,
                          const RowPredicate& is_ignored) const {
-  const std::unique_ptr<ColumnSink> typed_sink = settings_->types.contains(column_name)
-                                                     ? create_typed_sink(get_cell_rules(column_name), is_ignored, sink)
-                                                     : nullptr;
-  if (is_partition_view_)
-    return implementation_->read_partition_value(column_name, rows, settings_->types.contains(column_name),
-                                                 typed_sink ? *typed_sink : sink);
-  implementation_->read_checked_column(*settings_, column_name, rows, typed_sink ? *typed_sink : sink, is_ignored);
+  const ColumnRules rules = resolver_->resolve_rules(column_name);
+  const std::unique_ptr<ColumnSink> typed_sink =
+      rules.is_declared() ? create_typed_sink(rules.cells, is_ignored, sink) : nullptr;
+  if (is_partition_view_) return implementation_->read_partition_value(rules, rows, typed_sink ? *typed_sink : sink);
+  implementation_->read_checked_column(rules, rows, typed_sink ? *typed_sink : sink, is_ignored);
 }
 
 }  // namespace exactsplit

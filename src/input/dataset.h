@@ -16,6 +16,7 @@
 
 namespace exactsplit {
 
+class ColumnResolver;
 class ColumnSink;
 class JobCache;
 class ReadPipeline;
@@ -73,13 +74,10 @@ class Dataset {
   [[nodiscard]] const std::string& get_numbering_digest() const;
   [[nodiscard]] const Inventory& get_inventory() const;
   [[nodiscard]] const InputStorage& get_storage() const;
-  // With a RowIdentity and a column name, this determines the values and whether a read is refused.
-  [[nodiscard]] const std::string& get_read_rules_digest() const { return read_rules_digest_; }
-  // The same for one column, without the rules of the others. Whether a read of a partition column is refused also
-  // depends on the other files. `has_categories` is false for a read of numbers, or of texts with the default
-  // CellRules.
+  // Encodes the ColumnRules that reads of the column use. With a RowIdentity, they determine the values and whether a
+  // read is refused, so every cache key for data of the column includes them. `has_categories` is false for a read of
+  // numbers, or of texts with the default CellRules.
   [[nodiscard]] Bytes encode_column_rules(const std::string& column_name, bool has_categories) const;
-  [[nodiscard]] bool is_partition_column(const std::string& column_name) const;
   [[nodiscard]] uint32_t get_reader_version() const;
   [[nodiscard]] const NumberFormat& get_number_format() const;
   // Returns whether any file is on S3.
@@ -169,9 +167,11 @@ class Dataset {
 
  private:
   class Implementation;
-  std::unique_ptr<const Settings> settings_;  // The source of the CellRules.
+  Dataset(Settings settings, const std::shared_ptr<const Inventory>& inventory, const Job& job, InputStorage storage,
+          JobCache& cache, TaskRunner& task_runner, const std::vector<bool>& is_pruned);
+
   std::shared_ptr<Implementation> implementation_;
-  std::string read_rules_digest_;
+  std::shared_ptr<const ColumnResolver> resolver_;
   bool is_partition_view_ = false;
 };
 

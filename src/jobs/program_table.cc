@@ -50,6 +50,10 @@ constexpr uint64_t kEvaluationCopyCount = 12;
 
 bool uses_no_filtered_rows(const nlohmann::json& /*parameters*/, const Job& /*job*/) { return false; }
 
+const nlohmann::json* find_policy(const nlohmann::json& parameters) {
+  return parameters.contains("policy") ? &parameters.at("policy") : nullptr;
+}
+
 bool may_diff_link_training_rows(const nlohmann::json& parameters, const Job& job) {
   return parameters.contains("value") && parameters.at("value") == true && may_link_training_rows(parameters, job);
 }
@@ -82,13 +86,17 @@ constexpr std::array kProgramKinds = {
     ProgramKind{"evaluate",
                 validate_evaluate_request,
                 create_evaluate_program,
-                {.parameter_copy_count = kEvaluationCopyCount, .uses_filtered_rows = may_link_training_rows}},
+                {.parameter_copy_count = kEvaluationCopyCount,
+                 .uses_filtered_rows = may_link_training_rows,
+                 .find_row_policy = find_policy}},
     ProgramKind{"apply",
                 validate_apply_request,
                 create_apply_program,
-                {.writes_output = true, .uses_filtered_rows = uses_no_filtered_rows}},
-    ProgramKind{
-        "diff", validate_diff_request, create_diff_program, {.uses_filtered_rows = may_diff_link_training_rows}},
+                {.writes_output = true, .uses_filtered_rows = uses_no_filtered_rows, .find_row_policy = find_policy}},
+    ProgramKind{"diff",
+                validate_diff_request,
+                create_diff_program,
+                {.uses_filtered_rows = may_diff_link_training_rows, .find_row_policy = find_diff_row_policy}},
 };
 
 const ProgramKind& get_program_kind(const std::string& name) {

@@ -6,8 +6,6 @@
 #include <cmath>
 #include <set>
 
-#include "common/bytes.h"
-#include "common/hash.h"
 #include "model/settings.h"
 #include "model/text.h"
 
@@ -64,31 +62,6 @@ CellRules create_cell_rules(const Settings& settings, std::string_view column_na
   }
   rules.missing_numbers.assign(numbers.begin(), numbers.end());
   return rules;
-}
-
-std::string compute_cell_rules_digest(const Settings& settings) {
-  if (settings.format == 1 && settings.types.empty()) return "";
-  ByteWriter writer;
-  writer.write_varint(settings.missing_values.size());
-  for (const auto& [column_name, texts] : settings.missing_values) {
-    writer.write_string(column_name);
-    writer.write_varint(texts.size());
-    for (const std::string& text : texts) writer.write_string(text);
-  }
-  if (settings.missing_values.contains("*")) {
-    for (const std::string& feature : settings.features) writer.write_string(feature);
-    for (const CutoffSettings& cutoff : settings.cutoffs) writer.write_string(cutoff.score);
-    if (settings.treatment.strata) writer.write_string(*settings.treatment.strata);
-  }
-  for (const auto& [column_name, type] : settings.types) {
-    writer.write_string("");  // No column has this name.
-    writer.write_string(column_name);
-    writer.write_varint(static_cast<uint64_t>(type.kind));
-    writer.write_string(type.date_format);
-    writer.write_fixed(type.is_added_to_policy);
-    writer.write_varint(settings.format);
-  }
-  return compute_sha256(writer.take_bytes());
 }
 
 }  // namespace exactsplit

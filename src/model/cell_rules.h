@@ -49,8 +49,4 @@ std::optional<double> parse_spelled_number(std::string_view text);
 // `settings` must outlive the result.
 CellRules create_cell_rules(const Settings& settings, std::string_view column_name);
 
-// Returns a digest of everything that determines the CellRules of all columns, or the empty string in format 1
-// without types.
-std::string compute_cell_rules_digest(const Settings& settings);
-
 }  // namespace exactsplit

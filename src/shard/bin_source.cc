@@ -88,6 +88,11 @@ BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
       binners_(cache_, sample_.empty() ? choose_binner_cache_bytes(context) : 0),
       bypass_(count_disk_threads(context), estimate_cache_share(context)) {}
 
+BinSource::BinSource(const BinSource& source, std::vector<RowRange> sample)
+    : BinSource(source.context_, std::move(sample)) {
+  stratum_texts_ = source.stratum_texts_;
+}
+
 BinSource::~BinSource() {
   if (!sample_.empty()) cache_.erase_entries_with_prefix({state_prefix_, CacheScope::kJob});
 }
@@ -361,12 +366,7 @@ std::string BinSource::compute_rules_digest(ColumnSpan columns) const {
   // A row's stratum index depends on the strata of the other files.
   writer.write_varint(stratum_texts_.size());
   for (const std::string& text : stratum_texts_) writer.write_string(text);
-  writer.write_string(context_.job->settings.treatment.strata.value_or(""));
-  for (const ManifestColumn* column : columns) {
-    writer.write_string(column->name);
-    writer.write_string(get_name(column->kind));
-    writer.write_string(column->sha256);
-  }
+  for (const ManifestColumn* column : columns) writer.write_string(describe_column(*column).digest);
   return compute_sha256(writer.take_bytes());
 }
 

@@ -47,8 +47,9 @@ bool is_caching_cheaper(const JobContext& context);
 class BinSource {
  public:
   // `context` must outlive the source. Except in insert_column, a `column` stays at its address until the last call.
-  // With a `sample` of ascending ranges, a shard stands for those of its rows that lie in them.
-  explicit BinSource(const JobContext& context, std::vector<RowRange> sample = {});
+  explicit BinSource(const JobContext& context) : BinSource(context, {}) {}
+  // Has the job and the strata of `source`. A shard stands for those of its rows that lie in `sample`, which ascends.
+  BinSource(const BinSource& source, std::vector<RowRange> sample);
   BinSource(const BinSource&) = delete;
   BinSource& operator=(const BinSource&) = delete;
   ~BinSource();
@@ -142,6 +143,8 @@ class BinSource {
                     const BlockConsumer& consume_block) const;
 
  private:
+  BinSource(const JobContext& context, std::vector<RowRange> sample);
+
   class ColumnReader;
 
   // `row_values` has one element for each row of `shard`, in file order.

@@ -53,12 +53,11 @@ std::shared_ptr<void> BlockTable::claim_construction(const Piece& piece, const B
 BlockColumn BlockTable::describe_column(const ManifestColumn& column) const {
   if (column.sha256.empty()) throw_internal("cannot name the blocks of column {:?}: it has no digest", column.name);
   const Dataset& dataset = *context_.dataset;
-  const std::string inventory = dataset.is_partition_column(column.name) ? dataset.get_numbering_digest() : "";
-  return {&column,
-          compute_sha256(fmt::format(
-              "{}/{}/{}/{}/{}/{}", kBlockFormat, kBinColumnFormat, get_name(column.kind), column.sha256, inventory,
-              dataset.encode_column_rules(column.name, column.kind == ColumnKind::kCategorical))),
-          dataset.get_column_group(column.name)};
+  return {
+      &column,
+      compute_sha256(fmt::format("{}/{}/{}/{}/{}", kBlockFormat, kBinColumnFormat, get_name(column.kind), column.sha256,
+                                 dataset.encode_column_rules(column.name, column.kind == ColumnKind::kCategorical))),
+      dataset.get_column_group(column.name)};
 }
 
 BlockKey BlockTable::get_key(const Piece& piece, RowRange rows, const BlockColumn& column, bool is_complete) const {
@@ -239,7 +238,9 @@ SharedBuffer BlockTable::import_block(const Piece& piece, const BlockColumn& col
 SharedBuffer BlockTable::pin_block(const Piece& piece, const BlockColumn& column) const {
   for (const bool is_complete : {true, false}) {
     const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete);
-    if (const std::optional<PieceBlock> found = rows ? load_block(piece, *rows, column, is_complete) : std::nullopt)
+    const std::optional<PieceBlock> found = rows ? load_block(piece, *rows, column, is_complete) : std::nullopt;
+    // The pin of a block that lacks this job's rows would hide the import that replaces it.
+    if (found && (is_complete || has_accepted_rules(found->block, rules_checksum_)))
       return add_pin(get_key(piece, *rows, column, is_complete), found->block.get_content());
   }
   return nullptr;

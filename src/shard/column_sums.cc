@@ -55,8 +55,7 @@ ColumnSums::ColumnSums(const BinSource& source, std::vector<const ManifestColumn
       anchors_(source, columns_),
       digest_(source.compute_rules_digest(anchors_.get_columns())) {
   for (const ManifestColumn* column : columns_)
-    column_keys_.push_back(
-        compute_checksum(fmt::format("{}/{}/{}", get_name(column->kind), column->sha256, column->name)));
+    column_keys_.push_back(compute_checksum(source.describe_column(*column).digest));
 }
 
 ColumnSums::~ColumnSums() {

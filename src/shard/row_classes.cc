@@ -6,6 +6,7 @@
 #include "cache/cache.h"
 #include "common/hash.h"
 #include "filter/filter_condition.h"
+#include "input/cells/column_rules.h"
 #include "input/dataset.h"
 #include "input/text_batches.h"
 #include "model/job.h"
@@ -105,33 +106,6 @@ std::vector<std::string> list_class_columns(const Settings& settings) {
   return names;
 }
 
-std::string compute_class_digest(const std::string& input_digest, const Settings& settings) {
-  ByteWriter writer;
-  writer.write_string(input_digest);
-  writer.write_string(settings.label.column);
-  for (const std::string& value : settings.label.values) writer.write_string(value);
-  writer.write_string(settings.treatment.column.value_or(""));
-  writer.write_varint(settings.treatment.values.size());
-  for (const std::string& value : settings.treatment.values) writer.write_string(value);
-  if (settings.sums) {
-    writer.write_string("");  // No filter column has this name.
-    writer.write_string(format_rational(settings.sums->resolution.value_or(0)));
-    writer.write_string(settings.sums->weight_column.value_or(""));
-    writer.write_string(settings.sums->propensity_column.value_or(""));
-  }
-  for (const FilterCondition& condition : settings.filter) {
-    writer.write_string(condition.column);
-    writer.write_string(get_name(condition.comparison));
-    writer.write_fixed(condition.is_numeric);
-    if (condition.comparison == Comparison::kIn) writer.write_varint(condition.alternatives.size());
-    for (const FilterCondition& comparison : condition.list_comparisons()) {
-      writer.write_fixed(comparison.integer.has_value());
-      writer.write_string(condition.is_numeric ? comparison.format_operand() : comparison.text);
-    }
-  }
-  return compute_sha256(writer.take_bytes());
-}
-
 CacheKey create_class_key(const JobContext& context, const RowIdentity& identity) {
   return {fmt::format("classes/{}/{}", compute_class_rules_digest(context), identity.digest)};
 }
@@ -215,12 +189,33 @@ Bytes summarize_row_classes(const JobContext& context, RowRange shard) {
 }
 
 std::string compute_row_class_digest(const JobContext& context) {
-  return compute_class_digest(context.dataset->get_numbering_digest() + context.dataset->get_read_rules_digest(),
-                              context.job->settings);
+  return compute_sha256(context.dataset->get_numbering_digest() + compute_class_rules_digest(context));
 }
 
 std::string compute_class_rules_digest(const JobContext& context) {
-  return compute_class_digest(context.dataset->get_read_rules_digest(), context.job->settings);
+  const Settings& settings = context.job->settings;
+  ByteWriter writer;
+  const auto write_column = [&](const std::optional<std::string>& name) {
+    writer.write_string(name ? context.dataset->encode_column_rules(*name, /*has_categories=*/true) : "");
+  };
+  const std::vector<std::string> class_columns = list_class_columns(settings);
+  writer.write_varint(class_columns.size());
+  std::ranges::for_each(class_columns, write_column);
+  write_column(settings.treatment.strata);
+  write_column(settings.treatment.subject_column);
+  writer.write_string(settings.label.column);
+  for (const std::string& value : settings.label.values) writer.write_string(value);
+  writer.write_string(settings.treatment.column.value_or(""));
+  writer.write_varint(settings.treatment.values.size());
+  for (const std::string& value : settings.treatment.values) writer.write_string(value);
+  writer.write_fixed(settings.sums.has_value());
+  if (settings.sums) {
+    writer.write_string(format_rational(settings.sums->resolution.value_or(0)));
+    writer.write_string(settings.sums->weight_column.value_or(""));
+    writer.write_string(settings.sums->propensity_column.value_or(""));
+  }
+  for (const FilterCondition& condition : settings.filter) write_filter_condition(condition, writer);
+  return compute_sha256(writer.take_bytes());
 }
 
 }  // namespace exactsplit

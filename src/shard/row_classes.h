@@ -34,11 +34,12 @@ std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, Row
 // Returns the encoded ClassSummary of `shard`, and leaves its row classes in the cache. Thread-safe.
 Bytes summarize_row_classes(const JobContext& context, RowRange shard);
 
-// Returns a digest of everything but the rows that determines values and row classes: read rules, label, treatment and
-// filter. With a RowIdentity, it is a key for cached data that does not depend on the rows' numbers.
+// Returns a digest of everything but the rows that determines their classes, amounts, strata and subjects, or a refusal
+// of them. With a RowIdentity, it is a key for cached data that does not depend on the rows' numbers. A key for data of
+// any other column also needs Dataset::encode_column_rules.
 std::string compute_class_rules_digest(const JobContext& context);
 
-// Returns a digest that determines the values, classes and numbers of all rows.
+// Returns a digest of those rules and the numbers of all rows.
 std::string compute_row_class_digest(const JobContext& context);
 
 }  // namespace exactsplit

@@ -26,6 +26,10 @@ struct ProgramTraits {
   bool (*uses_filtered_rows)(const nlohmann::json& parameters, const Job& job) = [](const nlohmann::json&, const Job&) {
     return true;
   };
+  // Returns the parameter with the policy whose rules apply to the job's filter and classes, or null if the job's own
+  // settings do. The job's dataset has those rules, and prunes files by them.
+  const nlohmann::json* (*find_row_policy)(const nlohmann::json& parameters) =
+      [](const nlohmann::json&) -> const nlohmann::json* { return nullptr; };
 };
 
 // Returns the default traits for an unknown `kind`, which validate_request refuses.

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/range_set.h"
+#include "input/cells/column_rules.h"
 #include "input/cells/column_sink.h"
 
 namespace exactsplit {
@@ -19,7 +20,7 @@ class ColumnSource {
   virtual ~ColumnSource() = default;
 
   // Appends the slice's cells to `sink`. Returns false if the file has no such column.
-  virtual bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) = 0;
+  virtual bool read_column(const FileSlice& slice, const ColumnRules& rules, ColumnSink& sink) = 0;
 };
 
 }  // namespace exactsplit

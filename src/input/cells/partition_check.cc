@@ -5,23 +5,18 @@
 
 #include "input/cells/date_text.h"
 #include "input/cells/value_text.h"
-#include "model/settings.h"
 #include "model/text.h"
 
 namespace exactsplit {
 
-bool is_float32_equivalent(const Settings& settings, const std::string& column_name,
-                           const std::string& directory_text) {
+bool is_float32_equivalent(const DirectoryCheck& check, const std::string& directory_text) {
   constexpr double kMaxWidenedEdge = 1 << 18;
   const double number = parse_number(directory_text).value_or(NAN);
-  if (settings.format < 2 || !(std::abs(number) < kMaxWidenedEdge)) return false;
+  if (!check.widens_edges || !(std::abs(number) < kMaxWidenedEdge)) return false;
   const auto float32 = static_cast<float>(number);
   return parse_number(fmt::to_string(float32)) == number &&
-         std::ranges::all_of(settings.filter, [&](const FilterCondition& condition) {
-           return condition.column != column_name || !condition.is_numeric ||
-                  std::ranges::all_of(condition.list_comparisons(), [&](const FilterCondition& comparison) {
-                    return comparison.accepts_number(number) == comparison.accepts_number(float32);
-                  });
+         std::ranges::all_of(check.comparisons, [&](const FilterCondition& comparison) {
+           return comparison.accepts_number(number) == comparison.accepts_number(float32);
          });
 }
 

@@ -3,13 +3,14 @@
 #include <string>
 #include <vector>
 
+#include "input/cells/column_rules.h"
 #include "input/cells/column_sink.h"
 
 namespace exactsplit {
 
-// Returns whether `directory_text` is the shortest decimal of a float32, and `settings` decide alike for both numbers:
+// Returns whether `directory_text` is the shortest decimal of a float32, and the job decides alike for both numbers:
 // widened edges keep them on one side, and no condition on the column separates them.
-bool is_float32_equivalent(const Settings& settings, const std::string& column_name, const std::string& directory_text);
+bool is_float32_equivalent(const DirectoryCheck& check, const std::string& directory_text);
 
 // Throws InvalidValueError for a cell whose value differs from that of a partition directory with the column's name.
 // A job reads the cell, but DuckDB and Spark read the directory, so such a file is ambiguous. Not thread-safe.

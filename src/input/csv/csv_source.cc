@@ -16,6 +16,29 @@
 #include "model/text.h"
 
 namespace exactsplit {
+namespace {
+
+// Throws kRefused if the column's name or missing_values mean something else in this CSV file than in Parquet.
+void check_column(const InputFile& file, const ColumnRules& rules, bool is_numeric) {
+  if (!rules.csv_alias_role.empty()) {
+    throw_invalid_input(
+        "cannot read file {}: column {} is {}, because CSV names lose surrounding spaces; remove it from the job",
+        quote_text(file.uri), quote_text(rules.name), rules.csv_alias_role);
+  }
+  const NumberFormat& format = file.csv->dialect.syntax.number_format;
+  if (!is_numeric || format.thousands_separator != '.') return;
+  for (const std::string& text : rules.cells.missing_texts) {
+    if (text.find('.') == std::string::npos || !parse_spelled_number(text)) continue;
+    if (const std::optional<std::string> integer = remove_number_formatting(text, format)) {
+      throw_invalid_input(
+          "cannot read column {} of file {}: its missing value {} is ambiguous, because input.csv.thousands_separator "
+          "is \".\"; write {} for the integer, or \"{}0\" for the fraction",
+          quote_text(rules.name), quote_text(file.uri), quote_text(text), *integer, text);
+    }
+  }
+}
+
+}  // namespace
 
 uint64_t CsvSource::FileHeader::estimate_memory_bytes() const {
   return names.estimate_memory_bytes() + (decoded ? decoded->estimate_memory_bytes() : 0);
@@ -46,21 +69,21 @@ CsvSource::CsvSource(PinnedFiles& files, ReadPipeline& pipeline, const Job& job,
   for (const Column& column : columns_) {
     identity.write_string(column.name);
     identity.write_fixed(column.is_numeric);
+    identity.write_varint(column.missing_texts.size());
+    for (const std::string& text : column.missing_texts) identity.write_string(text);
   }
-  if (!settings_.missing_values.empty() || !settings_.types.empty())
-    identity.write_string(compute_cell_rules_digest(settings_));
   key_prefix_ = "csv/" + compute_sha256(identity.take_bytes());
 }
 
-bool CsvSource::read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) {
+bool CsvSource::read_column(const FileSlice& slice, const ColumnRules& rules, ColumnSink& sink) {
   const std::span<const std::string> missing_texts = sink.get_missing_texts();
   const bool is_numeric = (sink.is_numeric() || !missing_texts.empty()) && !sink.needs_csv_texts();
-  const Column column{std::string(trim_text(column_name)), is_numeric, missing_texts};
+  const Column column{std::string(trim_text(rules.name)), is_numeric, missing_texts};
   const std::shared_ptr<const FileHeader> header = headers_.get_object(slice.file_index);
   const auto field_index = header->names.find_index(column.name, files_.get_inventory().files[slice.file_index].uri);
   if (!field_index) return false;
   if (reader_rules::kCsvColumnCheck.applies_to(files_.get_inventory().reader_version))
-    check_column(files_.get_inventory().files[slice.file_index], column_name, column.is_numeric);
+    check_column(files_.get_inventory().files[slice.file_index], rules, column.is_numeric);
   const auto matches = std::ranges::equal_range(columns_, column, std::less());
   const Range block_indices = find_blocks(slice, slice);
   // The version is checked even if all blocks are cached.
@@ -86,39 +109,6 @@ bool CsvSource::read_column(const FileSlice& slice, const std::string& column_na
     }
   });
   return true;
-}
-
-void CsvSource::check_column(const InputFile& file, const std::string& column_name, bool is_numeric) const {
-  const TreatmentSettings& treatment = settings_.treatment;
-  for (const std::string& name : settings_.list_summed_columns()) {
-    if (name == column_name || trim_text(name) != trim_text(column_name) || !settings_.is_value_column(column_name))
-      continue;
-    throw_invalid_input(
-        "cannot read file {}: column {} is the outcome, weight or propensity column {}, because CSV names lose "
-        "surrounding spaces; remove it from the job",
-        quote_text(file.uri), quote_text(column_name), quote_text(name));
-  }
-  for (const std::string& name : {settings_.label.column, treatment.column.value_or(column_name)}) {
-    if (name == column_name || trim_text(name) != trim_text(column_name)) continue;
-    if (settings_.is_value_column(column_name) || column_name == treatment.column ||
-        std::ranges::binary_search(treatment.check_columns, column_name)) {
-      throw_invalid_input(
-          "cannot read file {}: column {} is the label or treatment column {}, because CSV names lose surrounding "
-          "spaces; remove it from the job",
-          quote_text(file.uri), quote_text(column_name), quote_text(name));
-    }
-  }
-  const NumberFormat& format = file.csv->dialect.syntax.number_format;
-  if (!is_numeric || format.thousands_separator != '.') return;
-  for (const std::string& text : settings_.get_missing_values(column_name)) {
-    if (text.find('.') == std::string::npos || !parse_spelled_number(text)) continue;
-    if (const std::optional<std::string> integer = remove_number_formatting(text, format)) {
-      throw_invalid_input(
-          "cannot read column {} of file {}: its missing value {} is ambiguous, because input.csv.thousands_separator "
-          "is \".\"; write {} for the integer, or \"{}0\" for the fraction",
-          quote_text(column_name), quote_text(file.uri), quote_text(text), *integer, text);
-    }
-  }
 }
 
 void CsvSource::prefetch_blocks(std::span<const FileSlice> slices) {

@@ -17,11 +17,12 @@ namespace exactsplit {
 // numbers, as an evaluation reads all columns, and else at each read.
 class CsvSource final : public ColumnSource {
  public:
-  // `files`, `pipeline`, `cache` and `task_runner` must outlive the source. `settings` supplies the missing texts.
+  // `files`, `pipeline`, `cache` and `task_runner` must outlive the source. `job` and `settings` select the columns
+  // that are parsed together, which changes only time.
   CsvSource(PinnedFiles& files, ReadPipeline& pipeline, const Job& job, Settings settings, JobCache& cache,
             TaskRunner& task_runner);
 
-  bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
+  bool read_column(const FileSlice& slice, const ColumnRules& rules, ColumnSink& sink) override;
 
   // Parses the CSV blocks of one or more consecutive `slices` in parallel.
   void prefetch_blocks(std::span<const FileSlice> slices);
@@ -56,8 +57,6 @@ class CsvSource final : public ColumnSource {
   // Returns the number of consecutive `columns_` in one cache entry of the block.
   static size_t get_group_size(const Block& block);
 
-  // Throws kRefused if the column's name or missing_values mean something else in this CSV file than in Parquet.
-  void check_column(const InputFile& file, const std::string& column_name, bool is_numeric) const;
   // Returns the indices of the blocks from the start of `first` to the end of `last`.
   [[nodiscard]] Range find_blocks(const FileSlice& first, const FileSlice& last) const;
   [[nodiscard]] CacheKey create_key(size_t block_index, size_t group_index) const;
@@ -73,7 +72,7 @@ class CsvSource final : public ColumnSource {
 
   PinnedFiles& files_;
   ReadPipeline& pipeline_;
-  Settings settings_;
+  Settings settings_;  // Owns the missing texts of `columns_`.
   JobCache& cache_;
   TaskRunner& task_runner_;
   std::vector<Column> columns_;  // Sorted.

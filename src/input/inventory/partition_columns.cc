@@ -157,13 +157,12 @@ std::vector<std::string> PartitionValues::list_mixed_columns() const {
   return names;
 }
 
-void PartitionValues::check_unambiguous_categories(const std::string& column_name) const {
-  const auto entry = types_by_name_.find(column_name);
-  if (entry == types_by_name_.end() || entry->second.ambiguous_text.empty()) return;
-  throw_invalid_input(
-      R"(cannot read partition column {}: its directories, such as {}, may be text or decimals; declare it in types )"
-      R"((--type) as "text" or "number")",
-      quote_text(column_name), quote_text(entry->second.ambiguous_text));
+std::map<std::string, std::string> PartitionValues::list_ambiguous_texts() const {
+  std::map<std::string, std::string> texts;
+  for (const auto& [name, types] : types_by_name_) {
+    if (!types.ambiguous_text.empty()) texts.emplace(name, types.ambiguous_text);
+  }
+  return texts;
 }
 
 std::optional<std::string> PartitionValues::find_text(const std::string& uri, const std::string& column_name,

@@ -36,9 +36,9 @@ class PartitionValues {
     return type_dependent_texts_;
   }
 
-  // Throws kRefused if the directories of an undeclared column have other categories as decimals than as text, as 1.10
-  // and 1.11 do. They are read as spelled. Reader versions before 5 guess.
-  void check_unambiguous_categories(const std::string& column_name) const;
+  // Returns one value of each column whose directories have other categories as decimals than as text, as 1.10 and 1.11
+  // do. They are read as spelled. Reader versions before 5 guess.
+  [[nodiscard]] std::map<std::string, std::string> list_ambiguous_texts() const;
 
   // Returns nullopt unless a directory of the inventory's file `uri` supplies the column. Throws kRefused if two do.
   // A declared column `keeps_spelling`.

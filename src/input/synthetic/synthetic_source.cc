@@ -11,9 +11,9 @@ SyntheticSource::SyntheticSource(const Inventory& inventory) {
   }
 }
 
-bool SyntheticSource::read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) {
+bool SyntheticSource::read_column(const FileSlice& slice, const ColumnRules& rules, ColumnSink& sink) {
   const auto& [table, names] = generators_by_file_index_.at(slice.file_index);
-  const std::optional<size_t> column_index = names.find_index(column_name, kSyntheticScheme);
+  const std::optional<size_t> column_index = names.find_index(rules.name, kSyntheticScheme);
   if (!column_index) return false;
   std::vector<std::string_view> dictionary;
   if (*column_index == table->get_treatment_column()) {

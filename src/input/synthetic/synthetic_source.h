@@ -14,7 +14,7 @@ class SyntheticSource final : public ColumnSource {
  public:
   explicit SyntheticSource(const Inventory& inventory);
 
-  bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
+  bool read_column(const FileSlice& slice, const ColumnRules& rules, ColumnSink& sink) override;
 
  private:
   struct Generator {

@@ -4,7 +4,6 @@
 
 #include "common/bytes.h"
 #include "common/hash.h"
-#include "model/cell_rules.h"
 #include "model/policy.h"
 
 namespace exactsplit {
@@ -14,6 +13,31 @@ namespace {
 enum class OperandEncoding { kFloat64, kText };
 
 // These were cache keys of those releases. Unlike the current keys, they must never change.
+std::string compute_legacy_rules_digest(const Settings& settings) {
+  if (settings.format == 1 && settings.types.empty()) return "";
+  ByteWriter writer;
+  writer.write_varint(settings.missing_values.size());
+  for (const auto& [column_name, texts] : settings.missing_values) {
+    writer.write_string(column_name);
+    writer.write_varint(texts.size());
+    for (const std::string& text : texts) writer.write_string(text);
+  }
+  if (settings.missing_values.contains("*")) {
+    for (const std::string& feature : settings.features) writer.write_string(feature);
+    for (const CutoffSettings& cutoff : settings.cutoffs) writer.write_string(cutoff.score);
+    if (settings.treatment.strata) writer.write_string(*settings.treatment.strata);
+  }
+  for (const auto& [column_name, type] : settings.types) {
+    writer.write_string("");  // No column has this name.
+    writer.write_string(column_name);
+    writer.write_varint(static_cast<uint64_t>(type.kind));
+    writer.write_string(type.date_format);
+    writer.write_fixed(type.is_added_to_policy);
+    writer.write_varint(settings.format);
+  }
+  return compute_sha256(writer.take_bytes());
+}
+
 std::string compute_legacy_class_digest(const std::string& input_digest, const Settings& settings,
                                         OperandEncoding encoding) {
   ByteWriter writer;
@@ -45,7 +69,7 @@ std::string compute_legacy_class_digest(const std::string& input_digest, const S
 std::set<std::string> compute_legacy_request_digests(const std::string& inventory_digest, const Settings& job_settings,
                                                      const nlohmann::json& parameters) {
   const std::string input_digest =
-      inventory_digest + compute_cell_rules_digest(parse_policy(parameters.at("policy").dump()).settings);
+      inventory_digest + compute_legacy_rules_digest(parse_policy(parameters.at("policy").dump()).settings);
   std::set<std::string> digests;
   for (const OperandEncoding encoding : {OperandEncoding::kFloat64, OperandEncoding::kText})
     digests.insert(

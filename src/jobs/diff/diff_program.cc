@@ -111,7 +111,6 @@ class PolicyDecider {
     }
   }
 
-  [[nodiscard]] Dataset& get_dataset() { return dataset_; }
   [[nodiscard]] const Dataset& get_dataset() const { return dataset_; }
   [[nodiscard]] const PolicyCounter& get_counter() const { return counter_; }
   [[nodiscard]] std::vector<std::string> list_read_columns() const { return router_.list_read_columns(); }
@@ -163,7 +162,6 @@ class DiffProgram final : public LabeledProgram {
     if (parameters_.row_settings.sums)
       moment_difference_.emplace(parameters_.get_base_policy(), parameters_.row_settings);
     if (parameters_.has_value) {
-      context_.dataset = &(is_base_policy_old() ? old_decider_ : new_decider_).get_dataset();
       add_validation_stages(parameters_.get_base_policy(), parameters_.row_settings);
       if (parameters_.checks_balance)
         add_balance_stages(parameters_.spelling_variants, {&parameters_.old_policy, &parameters_.new_policy});
@@ -341,6 +339,12 @@ class DiffProgram final : public LabeledProgram {
 }  // namespace
 
 void validate_diff_request(const Json& parameters, const Job& /*job*/) { parse_parameters(parameters); }
+
+const Json* find_diff_row_policy(const Json& document) {
+  const DiffParameters parameters = parse_parameters(document);
+  const bool is_old = parameters.has_value && &parameters.get_base_policy() == &parameters.old_policy;
+  return &document.at(is_old ? "old_policy" : "policy");
+}
 
 std::unique_ptr<JobProgram> create_diff_program(const JobContext& context) {
   return std::make_unique<DiffProgram>(context);

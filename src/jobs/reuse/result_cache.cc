@@ -12,6 +12,7 @@
 #include "input/io/cache_generation.h"
 #include "model/job.h"
 #include "model/json_field.h"
+#include "shard/row_classes.h"
 
 namespace exactsplit {
 namespace {
@@ -32,18 +33,10 @@ CacheKey get_batch_key(uint64_t batch_number, bool is_shared) {
 
 std::string compute_rows_digest(const JobContext& context, uint64_t private_checksum) {
   const Dataset& dataset = *context.dataset;
-  const Settings& settings = context.job->settings;
   ByteWriter writer;
   writer.write_fixed(private_checksum);
   writer.write_string(context.job->counting_digest);
-  writer.write_string(dataset.get_numbering_digest());
-  // The rules of a column also depend on whether it is a feature or a score.
-  std::vector<std::string> names = settings.list_summed_columns();
-  names.insert(names.end(),
-               {settings.label.column, settings.treatment.column.value_or(""), settings.treatment.strata.value_or("")});
-  for (const FilterCondition& condition : settings.filter) names.push_back(condition.column);
-  for (const std::string& name : names)
-    writer.write_string(dataset.encode_column_rules(name, /*has_categories=*/name == settings.treatment.strata));
+  writer.write_string(compute_row_class_digest(context));
   // Generations only grow, so their sum changes whenever this worker distrusts what it has read.
   uint64_t generation_sum = 0;
   for (const InputFile& file : dataset.get_inventory().files) generation_sum += get_cache_generation(file.uri);

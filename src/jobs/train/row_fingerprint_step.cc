@@ -23,8 +23,7 @@ class RowFingerprintStep final : public Step {
         plan_row_tiles(context_.dataset->list_file_rows(), context_.cluster.worker_count);
     for (uint32_t index = 0; index < tiles.size(); ++index) {
       layout_.tiles.push_back({.group_index = index, .partial_bytes = sizeof(Fingerprint)});
-      if (tiles.size() > 1)
-        tile_sources_.emplace_back(context_, std::move(tiles[index])).set_stratum_texts(source.get_stratum_texts());
+      if (tiles.size() > 1) tile_sources_.emplace_back(source, std::move(tiles[index]));
     }
   }
 

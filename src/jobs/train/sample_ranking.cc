@@ -65,9 +65,9 @@ SampleRanking::SampleRanking(const SearchInput& search, TreePointer tree, std::v
     : strata_(search.strata),
       tree_(std::move(tree)),
       nodes_(std::move(nodes)),
-      source_(search.source.get_context(), select_sample(search.source.get_context().dataset->list_file_rows(),
-                                                         search.source.get_context().dataset->get_stripes(),
-                                                         search.source.get_context().cluster.worker_count)) {
+      source_(search.source, select_sample(search.source.get_context().dataset->list_file_rows(),
+                                           search.source.get_context().dataset->get_stripes(),
+                                           search.source.get_context().cluster.worker_count)) {
   coarse_columns_.reserve(search.features.size());
   for (const ManifestColumn* feature : search.features) {
     const bool has_many_bins = feature->edges.size() >= HistogramShape::kStrideMultiple - 1;

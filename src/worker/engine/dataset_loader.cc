@@ -59,7 +59,9 @@ std::shared_ptr<Dataset> DatasetLoader::create_dataset(const std::shared_ptr<con
     for (const InputFile& file : inventory->files) invalidate_cached_content(file.uri);
   }
   std::optional<Policy> policy;
-  if (record->parameters.contains("policy")) policy = parse_policy(record->parameters["policy"].dump());
+  const ProgramTraits& traits = get_program_traits(record->kind);
+  if (const nlohmann::json* document = traits.find_row_policy(record->parameters))
+    policy = parse_policy(document->dump());
   const auto job = definition_.load_job();
   const InputStorage storage =
       confine_storage(resources_.options.storage, record->input_prefixes, record->output_prefixes);
@@ -68,7 +70,7 @@ std::shared_ptr<Dataset> DatasetLoader::create_dataset(const std::shared_ptr<con
                                      policy ? &policy->settings : nullptr, is_pruned);
   };
   std::shared_ptr<Dataset> dataset = open_dataset({});
-  const std::vector<bool> is_pruned = get_program_traits(record->kind).uses_filtered_rows(record->parameters, *job)
+  const std::vector<bool> is_pruned = traits.uses_filtered_rows(record->parameters, *job)
                                           ? std::vector<bool>()
                                           : find_pruned_files(*dataset, job->settings.filter);
   if (!is_pruned.empty()) {

@@ -159,7 +159,7 @@ TEST(BinSourceTest, ReadsCoarseColumnOfSampleFromFineBlocks) {
   const BlockWorker worker;
   const ManifestColumn fine = create_fine_column();
   const ManifestColumn coarse = coarsen_column(fine);
-  BinSource sample(worker.context, {{10, 5000}, {9000, kMaxStripeRows + 7}, {2 * kMaxStripeRows, kRowCount}});
+  BinSource sample(worker.source, {{10, 5000}, {9000, kMaxStripeRows + 7}, {2 * kMaxStripeRows, kRowCount}});
   sample.add_coarse_column(coarse, fine);
   const std::vector<uint16_t> expected =
       sample.order_rows<uint16_t>(kAllRows, worker.bin_input(sample, kAllRows, coarse));
@@ -176,7 +176,7 @@ TEST(BinSourceTest, SampleOfSharedScanLeavesFineBlocksForOtherJob) {
   const ManifestColumn fine = create_fine_column();
   const ManifestColumn coarse = coarsen_column(fine);
   const auto check_sample = [&](const BlockWorker& worker, bool has_blocks) {
-    BinSource sample(worker.context, {{10, 5000}, {9000, kMaxStripeRows + 7}, {2 * kMaxStripeRows, kRowCount}});
+    BinSource sample(worker.source, {{10, 5000}, {9000, kMaxStripeRows + 7}, {2 * kMaxStripeRows, kRowCount}});
     sample.add_coarse_column(coarse, fine);
     EXPECT_EQ(sample.has_blocks(kAllRows, coarse), has_blocks);
     EXPECT_EQ(read_bins(sample, kAllRows, coarse),
