@@ -76,6 +76,7 @@ def write_iceberg_metadata(directory: Path, schema: pa.Schema, row_count: int) -
                 )
                 file.spec_id = table.spec().spec_id
                 append.append_data_file(file)
+    (directory / "metadata/version-hint.text").write_text(Path(table.metadata_location).name)
 
 
 METADATA_WRITERS = {"delta": write_delta_log, "iceberg": write_iceberg_metadata}

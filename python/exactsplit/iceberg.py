@@ -32,8 +32,9 @@ def list_iceberg_files(
     Raises RefusedError for row-level deletes, a file format other than Parquet, a directory that supplies another value
     than the table has, and a name in `columns` that it lacks. Reads each footer.
 
-    Files cannot be read by themselves if they store a column that the table has dropped or names otherwise. The result
-    is then the metadata file, which selects the current snapshot, and another `snapshot_id` is refused.
+    Files cannot be read by themselves if they store a column that the table has dropped or names otherwise, or lack
+    one that has a default. The result is then the metadata file, which selects the current snapshot, and another
+    `snapshot_id` is refused.
     `noncategorical_partitions` is that of list_delta_files.
     """
     if not hasattr(table, "scan"):
@@ -47,11 +48,14 @@ def list_iceberg_files(
         names = set(schema.names if columns is None else columns)
         if absent_names := sorted(names.difference(schema.names)):
             raise ValueError(f"it has no column {absent_names[0]!r}")
+        default_ids = {field.field_id for field in scan.projection().fields if field.initial_default is not None}
         with ThreadPoolExecutor(MAX_REQUEST_COUNT) as executor:
-            stored_names = list(executor.map(lambda file: _find_stored_names(table, schema, file), files))
+            stored_names = list(executor.map(lambda file: _find_stored_names(table, schema, default_ids, file), files))
         if None in stored_names:
             if snapshot_id not in (None, table.metadata.current_snapshot_id) or scan.projection() != table.schema():
-                raise ValueError(f"its files have a dropped, renamed or escaped column; {TABLE_REMEDY}")
+                raise ValueError(
+                    f"its files need a default, or have a dropped, renamed or escaped column; {TABLE_REMEDY}"
+                )
             return [convert_hadoop_uri(table.metadata_location)]
         values_by_name: dict[str, dict[str, pa.Scalar]] = defaultdict(dict)
         for file, file_names in zip(files, stored_names, strict=True):
@@ -68,14 +72,19 @@ def list_iceberg_files(
         raise UnavailableError(f"{operation}: {error}") from error
 
 
-def _find_stored_names(table: "Table", schema: pa.Schema, file: "DataFile") -> set[str] | None:
-    """Returns the stored columns that also name a directory, or None if `schema` lacks or renames a stored column."""
+def _find_stored_names(table: "Table", schema: pa.Schema, default_ids: set[int], file: "DataFile") -> set[str] | None:
+    """Returns the stored columns that also name a directory.
+
+    Returns None if `schema` lacks or renames a stored column, or if the file lacks one of `default_ids`.
+    """
     with table.io.new_input(file.file_path).open() as stream:
         stored_ids = {field.name: _get_field_id(field) for field in pyarrow.parquet.read_schema(stream)}
     if not any(stored_ids.values()):  # Such a file was written before it was added to the table.
         mapped_ids = {name: field.field_id for field in table.name_mapping() or [] for name in field.names}
         stored_ids = {name: mapped_ids.get(name) for name in stored_ids}
     if not stored_ids.items() <= {field.name: _get_field_id(field) for field in schema}.items():
+        return None
+    if not default_ids.issubset(stored_ids.values()):
         return None
     return {name for name, _ in parse_directories(file.file_path) if name in stored_ids}
 

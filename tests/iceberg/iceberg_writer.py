@@ -1,6 +1,7 @@
 """Writes Iceberg tables with PyIceberg, and adds the row-level deletes that it reads but does not write."""
 
 import json
+import os
 import struct
 import uuid
 from collections import defaultdict
@@ -64,15 +65,44 @@ class DeleteCommit(_FastAppendFiles):
         return [writer.to_manifest_file(), *manifests]
 
 
+class HintingCatalog(SqlCatalog):
+    """Names the current metadata file in version-hint.text after each commit, so that a job can name the directory."""
+
+    def commit_table(self, table, requirements, updates):
+        response = super().commit_table(table, requirements, updates)
+        directory, name = response.metadata_location.removeprefix("file://").rsplit("/", 1)
+        uri = f"{directory}/version-hint.text"
+        is_local = directory.startswith("/")
+        with table.io.new_output(f"{uri}.tmp" if is_local else uri).create(overwrite=True) as stream:
+            stream.write(name.encode())
+        if is_local:
+            os.replace(f"{uri}.tmp", uri)
+        return response
+
+
 class IcebergWriter:
     """One table at `uri`, by default in `directory`. Format version 3 is written as 2 until finish_history."""
 
-    def __init__(self, directory, schema, partition_names=(), format_version=2, properties=None, uri=None, **options):
+    def __init__(
+        self,
+        directory,
+        schema,
+        partition_names=(),
+        format_version=2,
+        properties=None,
+        uri=None,
+        *,
+        writes_hint=True,
+        **options,
+    ):
         self.uri = uri or str(directory / "loan offers")
         self.format_version = format_version
         self.unsupported_operations = {"delete_by_position"} if format_version == 1 else set()
         self.vectors_by_path = defaultdict(set)
-        self.catalog = SqlCatalog("test", uri=f"sqlite:///{directory}/{uuid.uuid4()}.db", warehouse=self.uri, **options)
+        catalog_type = HintingCatalog if writes_hint else SqlCatalog
+        self.catalog = catalog_type(
+            "test", uri=f"sqlite:///{directory}/{uuid.uuid4()}.db", warehouse=self.uri, **options
+        )
         self.catalog.create_namespace("lending")
         properties = {"format-version": min(format_version, 2)} | (properties or {})
         self.table = self.catalog.create_table("lending.offers", schema, self.uri, properties=properties)

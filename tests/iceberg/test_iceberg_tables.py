@@ -22,21 +22,6 @@ from support.table_histories import compute_flat_policy, create_feature_job, wri
 ROWS = create_offers()
 
 
-@pytest.fixture
-def check_rows(cluster, tmp_path):
-    def check(uri, rows, selector=None, job=None):
-        job = job or create_feature_job(rows.schema)
-        policy = cluster.compute_policy(write_table_job(tmp_path, job, uri, selector), 2)
-        assert policy == compute_flat_policy(cluster, tmp_path, job, rows)
-
-    return check
-
-
-@pytest.fixture
-def read_refusal(cluster, tmp_path):
-    return lambda uri, selector=None: cluster.read_refusal(write_table_job(tmp_path, create_job(), uri, selector))
-
-
 def test_reads_moved_table_with_deletes_and_gzip_metadata(check_rows, tmp_path):
     writer = create_writer(tmp_path, ROWS, partition_names=["channel"], uri=f"file://{tmp_path}/old")
     writer.delete_by_position(range(100))
@@ -61,7 +46,7 @@ def test_reads_copy_instead_of_original(check_rows, tmp_path):
 
 @pytest.mark.parametrize("hint", [None, "1", "2\n", "v2", "v2.metadata.json"])
 def test_hadoop_table_has_latest_commit_whatever_its_hint(check_rows, tmp_path, hint):
-    directory = Path(create_writer(tmp_path, ROWS).uri)
+    directory = Path(create_writer(tmp_path, ROWS, writes_hint=False).uri)
     for version, path in enumerate(sorted(directory.glob("metadata/*.json")), 1):
         path.rename(path.with_name(f"v{version}.metadata.json"))
     if hint:
@@ -74,16 +59,17 @@ def test_refuses_directory_whose_current_metadata_is_ambiguous(check_rows, read_
     first_path = Path(writer.table.metadata_location)
     failed_commit = first_path.with_name(f"{first_path.name[:5]}-failed.metadata.json")
     shutil.copy(first_path, failed_commit)
+    hint_path = first_path.with_name("version-hint.text")
+    hint_path.write_text(first_path.name[:5])
     message = read_refusal(writer.uri)
     assert failed_commit.name in message and "put the file that the table's catalog names in input.paths" in message
     writer.append_rows(ROWS[600:])
     check_rows(writer.uri, ROWS)
-    hint_path = first_path.with_name("version-hint.text")
     for hint, message in [(first_path.name, "current metadata file could be"), ("7", "names no metadata file")]:
         hint_path.write_text(hint)
         assert message in read_refusal(writer.uri)
-    hint_path.unlink()
-    new_writer = create_writer(tmp_path, ROWS[:900])
+    hint_path.write_text(Path(writer.table.metadata_location).name)
+    new_writer = create_writer(tmp_path, ROWS[:900], writes_hint=False)
     assert "current metadata file could be" in read_refusal(writer.uri)
     check_rows(new_writer.table.metadata_location, ROWS[:900])
 

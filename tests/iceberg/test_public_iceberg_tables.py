@@ -26,6 +26,8 @@ def read_expected_rows(metadata_path, snapshot_id):
     """Returns the rows, or a part of the refusal."""
     if "moved_deletion_vector_path" in metadata_path.parts:  # PyIceberg reads no moved table.
         return pa.table({"col": range(100) if snapshot_id == 4002122163070166396 else range(1, 100)})
+    if snapshot_id == 6597550917742534971:  # PyIceberg would take the name mapping of a later schema.
+        metadata_path = metadata_path.with_name("v3.metadata.json")
     try:
         rows = StaticTable.from_metadata(str(metadata_path)).scan(snapshot_id=snapshot_id).to_arrow()
     except FileNotFoundError:
@@ -59,7 +61,9 @@ def test_each_snapshot_gives_its_rows_or_named_refusal(cluster, policy_path, tmp
             *(entry["snapshot-id"] for entry in json.loads(metadata_path.read_text())["snapshots"]),
         ]:
             expected = read_expected_rows(metadata_path, snapshot_id)
-            job_input = {"paths": [str(directory.parent)]} | ({"snapshot": {"id": snapshot_id}} if snapshot_id else {})
+            is_provable = snapshot_id or metadata_path.name.startswith("v") or any(directory.glob("version-hint.text"))
+            path = directory.parent if is_provable else metadata_path
+            job_input = {"paths": [str(path)]} | ({"snapshot": {"id": snapshot_id}} if snapshot_id else {})
             job_path, output_directory = tmp_path / "job.json", tmp_path / f"{directory.parent.name}-{snapshot_id}"
             job_path.write_text(json.dumps({"input": job_input}))
             arguments = ["apply", policy_path, "--job", job_path, "--output", output_directory, *cluster.arguments]

@@ -227,6 +227,29 @@ def test_time_selects_the_last_earlier_commit(cluster, tmp_path, has_in_commit_t
     )
 
 
+def test_time_selects_the_same_version_in_a_copy(cluster, tmp_path):
+    times = []
+    for seed in range(5):
+        write_deltalake(tmp_path / "original", create_table(seed=seed), mode="append")
+        times.append(datetime.datetime.now(UTC).isoformat())
+    shutil.copytree(tmp_path / "original", tmp_path / "table", copy_function=shutil.copy)
+    for version, time in enumerate(times):
+        policy = cluster.compute_policy(write_table_job(tmp_path, snapshot={"time": time}))
+        assert json.loads(policy)["row_count"] == 1200 * (version + 1)
+
+
+@pytest.mark.parametrize("depth", [10, 20_000])
+def test_unused_column_may_have_any_depth(cluster, check_policy, tmp_path, depth):
+    log = DeltaLog(tmp_path / "table")
+    metadata = create_metadata(TYPE_NAMES | {"report": "NESTED"}, mode="Name")
+    nested_type = '{"type": "struct", "fields": [{"name": "a", "type": ' * depth + '"long"' + "}]}" * depth
+    metadata["metaData"]["schemaString"] = metadata["metaData"]["schemaString"].replace('"NESTED"', nested_type)
+    log.commit_actions(create_protocol("columnMapping"), metadata, log.write_file("0.parquet", create_table()))
+    check_policy(create_table())
+    job = create_job(features=["report"], categorical=None, cutoffs=None)
+    assert 'column "report"' in cluster.read_refusal(write_table_job(tmp_path, job))
+
+
 def test_ignores_an_incomplete_checkpoint(check_policy, tmp_path):
     create_log(tmp_path, create_table())
     (tmp_path / f"table/_delta_log/{0:020}.checkpoint.{2:010}.{2:010}.parquet").write_text("incomplete")

@@ -12,6 +12,7 @@
 #include "input/csv/csv_index.h"
 #include "input/inspection/column_order.h"
 #include "input/inspection/duplicate_files.h"
+#include "input/inspection/named_table_files.h"
 #include "input/inspection/pinned_csv_options.h"
 #include "input/inspection/table_inventory.h"
 #include "input/inventory/content_digest.h"
@@ -249,7 +250,8 @@ std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const
 
 Inventory build_inventory(const JobInput& input, const InputStorage& storage, TaskRunner& task_runner) {
   FileListMemory memory;
-  if (std::optional<Inventory> inventory = find_table_inventory(storage, input, memory)) return std::move(*inventory);
+  if (std::optional<Inventory> inventory = find_table_inventory(storage, input, std::nullopt, memory))
+    return std::move(*inventory);
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& /*statuses*/) {
     return inspect_files(uris, input.csv, storage, task_runner, get_default_pin(input));
   };

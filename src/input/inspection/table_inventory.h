@@ -1,25 +1,25 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
 #include "input/inventory/file_list_memory.h"
 #include "input/inventory/inventory.h"
 #include "input/io/input_storage.h"
+#include "input/tables/table_commit.h"
 
-// Thread-safe. Both functions throw as a table's resolver does.
+// Thread-safe. The functions throw as a table's resolver does.
 namespace exactsplit {
 
-// Resolves and pins the snapshot of the table that `input.paths` names. Returns nothing if it names none. Reads no
-// footer of a file whose row count the table records. Throws kRefused for a table beside other paths, and for
-// input.snapshot without a table.
-std::optional<Inventory> find_table_inventory(const InputStorage& storage, const JobInput& input,
-                                              FileListMemory& memory);
+// Returns whether the rows of `input` would depend on later commits, if its path is a table on S3. Performs no I/O.
+bool may_select_current_s3_table(const JobInput& input);
 
-// Throws kRefused if `input.paths` names one of `files` that is in a table's directory, and the table's deletes or
-// column mapping would change its rows, or if no snapshot has all of the named ones. A replay is not checked, because
-// its files were accepted before the table's later commits. `memory` has the reservation of `files`.
-void check_table_file_list(const InputStorage& storage, std::span<const InputFile> files, const JobInput& input,
-                           FileListMemory& memory);
+// Returns the commit with the highest version in the table's directory `uri`.
+std::optional<TableCommit> fetch_last_commit(const InputStorage& storage, const std::string& uri, TableFormat format);
+
+// Resolves and pins the snapshot of the table that `input.paths` names, as it was at `last_commit`. Returns nothing if
+// it names none. Reads a file's footer only if the table does not record its row count, or if it may have been imported
+// into a partition. Throws kRefused for a table beside other paths, and for input.snapshot without a table.
+std::optional<Inventory> find_table_inventory(const InputStorage& storage, const JobInput& input,
+                                              const std::optional<TableCommit>& last_commit, FileListMemory& memory);
 
 }  // namespace exactsplit

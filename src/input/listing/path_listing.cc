@@ -88,6 +88,18 @@ void PathListing::visit_files(const std::function<void(const ListedEntry&)>& vis
   indirect_files.visit_entries(visit);
 }
 
+std::optional<TableCommit> PathListing::find_table_commit() const {
+  if (!is_table) return std::nullopt;
+  std::optional<TableCommit> commit;
+  size_t index = 0;
+  indirect_files.visit_entries([&](const ListedEntry& entry) {
+    const auto time =
+        std::chrono::floor<std::chrono::milliseconds>(entry.status.modification_time.convert_to_time_point());
+    if (index++ == 1) commit = {entry.path.substr(entry.path.rfind('/') + 1), time.time_since_epoch().count()};
+  });
+  return commit;
+}
+
 uint64_t compute_paths_checksum(const JobInput& input) {
   uint64_t checksum = 2 * uint64_t{input.reader_version} + (input.expected_row_count ? 1 : 0);
   for (const std::string& path : input.paths) {

@@ -3,11 +3,13 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/bytes.h"
 #include "input/io/posix_status.h"
+#include "input/tables/table_commit.h"
 #include "model/job.h"
 
 // What one viewer has found at the plain paths of a job, and its stored forms (docs/store.md#listings). Performs no
@@ -51,10 +53,13 @@ struct ListedRoot {
 struct PathListing {
   // Visits `files`, and then `indirect_files`.
   void visit_files(const std::function<void(const ListedEntry&)>& visit) const;
+  // Returns the last commit of the table, if it has one.
+  [[nodiscard]] std::optional<TableCommit> find_table_commit() const;
 
   uint32_t reader_version = kLatestReaderVersion;
   uint64_t paths_checksum = 0;  // See compute_paths_checksum.
-  // The only path is a table, which a worker resolves. `indirect_files` then has just that path.
+  // The only path is a table, which a worker resolves. `indirect_files` then has that path and the table's last
+  // commit, which is absent in a listing of release 0.6.0.
   bool is_table = false;
   // All entries are on network file systems, so every machine that has them has the same ones.
   bool is_on_network = false;

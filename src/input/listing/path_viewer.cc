@@ -62,6 +62,20 @@ void append_files(const std::vector<std::string>& paths, const std::unordered_se
   }
 }
 
+// A metadata file is its own last commit. Returns nothing if the viewer may not read the table.
+std::optional<std::string> find_last_commit(const std::string& path, TableFormat format, const InputStorage& storage) {
+  if (is_iceberg_metadata_file(path)) return path;
+  const std::string directory = get_commit_directory(path, format);
+  check_input_scope(directory, storage);
+  const FileOperationScope scope(directory);
+  std::string name;
+  for (const auto& entry : fs::directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
+    FileOperationScope::record_progress();
+    if (is_later_commit(entry.path().filename().native(), name)) name = entry.path().filename();
+  }
+  return name.empty() ? std::nullopt : std::optional(directory + '/' + name);
+}
+
 PathListing list_once(const JobInput& input, const InputStorage& storage, FileListMemory* memory) {
   PathListing listing{
       .reader_version = input.reader_version, .paths_checksum = compute_paths_checksum(input), .is_on_network = true};
@@ -69,11 +83,15 @@ PathListing list_once(const JobInput& input, const InputStorage& storage, FileLi
     listing.is_on_network = listing.is_on_network && is_network_file_system(path);
   };
   check_input_scope(input.paths.front(), storage);
-  if (reader_rules::kTables.applies_to(input.reader_version) && input.paths.size() == 1 &&
-      find_plain_table_format(input.paths.front())) {
+  const bool may_be_table = reader_rules::kTables.applies_to(input.reader_version) && input.paths.size() == 1;
+  if (const auto format = may_be_table ? find_plain_table_format(input.paths.front()) : std::nullopt) {
+    const std::string& path = input.paths.front();
     listing.is_table = true;
-    note_file_system(input.paths.front());
-    listing.indirect_files.append_entry({input.paths.front(), fetch_status(input.paths.front())});
+    note_file_system(path);
+    listing.indirect_files.append_entry({path, fetch_status(path)});
+    if (const auto commit =
+            input.is_replay_before_release_07() ? std::nullopt : find_last_commit(path, *format, storage))
+      listing.indirect_files.append_entry({*commit, fetch_status(*commit)});
     return listing;
   }
   const auto visit_directory = [&](const ListedRoot& root, const std::string& path) {

@@ -37,16 +37,43 @@ bool is_short_note(const std::string& path, uint64_t size_bytes) {
   return stream.eof() && delimited_line_count <= 1;
 }
 
-std::optional<std::string> find_version(const std::string& path) {
+std::optional<PosixStatus> find_status(const std::string& path) {
   const FileOperationScope scope(path);
   std::error_code error;
-  const std::optional<PosixStatus> status = find_posix_status(path, error);
+  return find_posix_status(path, error);
+}
+
+std::optional<std::string> find_version(const std::string& path) {
+  const std::optional<PosixStatus> status = find_status(path);
   return status ? std::optional(status->format_version()) : std::nullopt;
+}
+
+// Ignores the ctime, which changes when a writer removes the commit's temporary name.
+bool is_same_commit(const ListedEntry& commit, const PosixStatus& status) {
+  return may_have_same_inode(status.format_version(), commit.status.format_version()) &&
+         (status.modification_time == commit.status.modification_time ||
+          has_unique_commit_name(fs::path(commit.path).filename().native()));
 }
 
 class ViewComparer {
  public:
   ViewComparer(const PathListing& listing, PosixTime listing_time) : listing_(listing), listing_time_(listing_time) {}
+
+  // A commit changes a table's directory, so its last commit identifies it.
+  ViewComparison compare_table() {
+    std::vector<ListedEntry> entries;
+    listing_.indirect_files.visit_entries([&](const ListedEntry& entry) { entries.push_back(entry); });
+    const std::optional<std::string> version = entries.empty() ? std::nullopt : find_version(entries.front().path);
+    const bool is_same_root = version && may_have_same_inode(*version, entries.front().status.format_version());
+    if (entries.size() < 2) return {.has_all_files = is_same_root};
+    const ListedEntry& commit = entries.back();
+    const std::optional<PosixStatus> status = find_status(commit.path);
+    if (!status || !is_same_commit(commit, *status)) compare_file(commit);
+    // The clients of a network file system have one table, but not one clock.
+    const bool is_shared = result_.has_all_files && listing_.is_on_network;
+    if (commit.path != entries.front().path && !is_shared) search_later_commits(commit.path, is_same_root && !status);
+    return result_;
+  }
 
   ViewComparison compare_entries(bool is_outline) {
     listing_.directories.visit_entries([&](const ListedEntry& directory) { compare_directory(directory); });
@@ -98,12 +125,9 @@ class ViewComparer {
   void compare_file(const ListedEntry& file) {
     const std::optional<std::string> version = find_version(file.path);
     const std::string listed_version = file.status.format_version();
-    // A commit changes a table's directory.
-    if (version &&
-        (listing_.is_table ? may_have_same_inode(*version, listed_version) : is_same_version(*version, listed_version)))
-      return;
+    if (version && is_same_version(*version, listed_version)) return;
     result_.has_all_files = false;
-    if (!version || listing_.is_table || !result_.conflict.empty() || !is_superseded(listed_version, *version)) return;
+    if (!version || !result_.conflict.empty() || !is_superseded(listed_version, *version)) return;
     result_.conflict = fmt::format("has version {} of the file {}, which was listed with version {}",
                                    quote_text(*version), quote_text(file.path), quote_text(listed_version));
   }
@@ -114,6 +138,27 @@ class ViewComparer {
     PosixTime time = convert_posix_status(status, /*has_inode=*/false).change_time;
     if (time.nanoseconds == 0) time.seconds += kCoarseResolutionSeconds;
     return time < listing_time_;
+  }
+
+  // If the listed commit `is_removed`, any later one is a conflict, because no worker can resolve the table any more.
+  void search_later_commits(const fs::path& listed_path, bool is_removed) {
+    const std::optional<uint64_t> listed_number = parse_commit_number(listed_path.filename().native());
+    const FileOperationScope scope(listed_path.native());
+    std::error_code error;
+    for (fs::directory_iterator entry(listed_path.parent_path(), error);
+         !error && entry != fs::directory_iterator() && result_.conflict.empty(); entry.increment(error)) {
+      FileOperationScope::record_progress();
+      struct stat status{};
+      if (parse_commit_number(entry->path().filename().native()) <= listed_number ||
+          ::stat(entry->path().c_str(), &status) != 0)
+        continue;
+      if (is_older_than_listing(status)) {
+        result_.conflict =
+            fmt::format("has the later commit {}, which was not listed", quote_text(entry->path().native()));
+      } else if (is_removed) {
+        result_.conflict = fmt::format("no longer has the listed commit {}", quote_text(listed_path.native()));
+      }
+    }
   }
 
   void search_directory(const Selection& selection, const std::string& directory, size_t link_count) {
@@ -159,7 +204,8 @@ class ViewComparer {
 }  // namespace
 
 ViewComparison compare_view(const PathListing& listing, PosixTime listing_time, bool is_outline) {
-  return ViewComparer(listing, listing_time).compare_entries(is_outline);
+  ViewComparer comparer(listing, listing_time);
+  return listing.is_table ? comparer.compare_table() : comparer.compare_entries(is_outline);
 }
 
 }  // namespace exactsplit

@@ -19,6 +19,10 @@ constexpr std::string_view kStartPrefix = "_started_";
 constexpr std::string_view kDeltaFormat = "a Delta Lake";
 constexpr std::string_view kIcebergFormat = "an Iceberg";
 
+// Iceberg's writers name a data file by its partition's number, its task's number and the write's UUID.
+constexpr const char* kIcebergDataPattern =
+    "[0-9][0-9][0-9][0-9][0-9]-[0-9]*-???????[0-9a-f]-???[0-9a-f]-???[0-9a-f]-???[0-9a-f]-????????????*.parquet";
+
 // Each pattern matches a file's name and that of its directory.
 constexpr auto kTableFormatsByFilePattern = std::to_array<std::pair<const char*, std::string_view>>({
     {"*/ducklake-*-*-*-*-*", "a DuckLake"},
@@ -72,6 +76,14 @@ void DirectoryMarkers::add_data_file(std::string_view uri, uint32_t reader_versi
   }
 }
 
+void DirectoryMarkers::add_selected_file(std::string_view uri, uint32_t reader_version) {
+  add_data_file(uri, reader_version);
+  const size_t name_offset = uri.rfind('/') + 1;
+  if (reader_rules::kTableFileChecks.applies_to(reader_version) &&
+      ::fnmatch(kIcebergDataPattern, std::string(uri.substr(name_offset)).c_str(), 0) == 0)
+    iceberg_names_by_directory_.emplace(uri.substr(0, name_offset), uri.substr(name_offset));
+}
+
 void DirectoryMarkers::add_entry(std::string_view uri) {
   const std::vector<std::string_view> names = split_path(uri);
   for (size_t index = 0; index < names.size(); ++index) {
@@ -80,7 +92,7 @@ void DirectoryMarkers::add_entry(std::string_view uri) {
     if (is_partition_name(name)) continue;
     if (name == "_delta_log") {
       table_formats_by_directory_.emplace(directory, kDeltaFormat);
-    } else if (name == ".hoodie" || name.starts_with(".hoodie_partition_metadata")) {
+    } else if (name == kHudiDirectory || name.starts_with(".hoodie_partition_metadata")) {
       table_formats_by_directory_.emplace(directory, "a Hudi");
     } else if (name == kStreamLogDirectory) {
       table_formats_by_directory_.emplace(directory, "a Spark streaming");
@@ -106,6 +118,14 @@ void DirectoryMarkers::check_ancestors(std::string_view uri, std::string_view in
           is_readable ? "set input.paths to the table alone, on shared storage and with reader version 5 or later, and "
                         "select rows with input.filter"
                       : "export the table to plain Parquet");
+    }
+    if (const auto file = iceberg_names_by_directory_.find(directory); file != iceberg_names_by_directory_.end()) {
+      throw_refused(
+          "cannot list input path {}: {} has the name of an Iceberg table's data file, and such a directory also holds "
+          "removed or uncommitted files; set input.paths to the metadata file that the table's catalog names, or to "
+          "the "
+          "single files if they are no table's",
+          quote_text(input_path), quote_text(file->first + file->second));
     }
     const auto staging = staging_names_by_directory_.find(directory);
     if (staging == staging_names_by_directory_.end()) continue;

@@ -19,7 +19,9 @@ class DirectoryMarkers {
  public:
   // The entries to look for in each ancestor of an input path. kIcebergDirectory counts only through its own entries.
   static constexpr std::string_view kIcebergDirectory = "metadata";
-  static constexpr std::array<std::string_view, 3> kTableDirectories = {"_delta_log", ".hoodie", kIcebergDirectory};
+  static constexpr std::string_view kHudiDirectory = ".hoodie";
+  static constexpr std::array<std::string_view, 3> kTableDirectories = {"_delta_log", kHudiDirectory,
+                                                                        kIcebergDirectory};
   // The entries to look for in each ancestor from which only partition directories lead to an input path.
   static constexpr std::string_view kStagingDirectory = "_temporary";
   static constexpr std::string_view kStreamLogDirectory = "_spark_metadata";
@@ -33,12 +35,17 @@ class DirectoryMarkers {
   // Records that the file `uri` is to be read. The names of some tables' files identify the format.
   void add_data_file(std::string_view uri, uint32_t reader_version);
 
+  // The same for a file that a directory or a pattern has selected. Iceberg's names count too, because the table's
+  // metadata may be elsewhere.
+  void add_selected_file(std::string_view uri, uint32_t reader_version);
+
   // Throws kRefused if a recorded entry marks an ancestor of `uri`, which was reached from `input_path`.
   void check_ancestors(std::string_view uri, std::string_view input_path) const;
 
  private:
   std::map<std::string, std::string_view, std::less<>> table_formats_by_directory_;
   std::map<std::string, std::set<std::string>, std::less<>> staging_names_by_directory_;
+  std::map<std::string, std::string, std::less<>> iceberg_names_by_directory_;
   std::set<std::string> commit_uris_;
 };
 

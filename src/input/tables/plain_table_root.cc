@@ -17,6 +17,10 @@ std::string get_table_directory(const std::string& path) {
   return is_in_table ? directory.parent_path().native() : path;
 }
 
+std::string get_commit_directory(const std::string& uri, TableFormat format) {
+  return uri + (uri.ends_with('/') ? "" : "/") + (format == TableFormat::kDelta ? "_delta_log" : "metadata");
+}
+
 std::optional<TableFormat> find_plain_table_format(const std::string& path) {
   if (is_iceberg_metadata_file(path)) return TableFormat::kIceberg;
   const std::filesystem::path directory = path;

@@ -28,6 +28,12 @@ void throw_invalid_table(std::string_view uri, std::string_view reason) {
   throw_refused("cannot read table {}: {}", quote_text(uri), reason);
 }
 
+void throw_replaced_commit(std::string_view uri, const TableCommit& commit) {
+  throw_invalid_table(uri, fmt::format("{} was its last commit when the job was submitted, and has been removed or "
+                                       "replaced; submit the job again",
+                                       quote_text(commit.name)));
+}
+
 void throw_expired_snapshot(std::string_view uri, const SnapshotSelector& snapshot, std::string_view reason) {
   throw_invalid_table(
       uri, fmt::format("{} has expired or does not exist: {}; select a retained snapshot with input.snapshot or "

@@ -2,7 +2,10 @@
 
 #include <future>
 
+#include "input/inspection/table_inventory.h"
+#include "input/io/input_path.h"
 #include "input/listing/path_listing.h"
+#include "input/tables/table_root.h"
 #include "worker/api/request_memory.h"
 #include "worker/inventory/file_inspector.h"
 #include "worker/inventory/inventory_service.h"
@@ -48,9 +51,29 @@ void attach_listing(ApiContext& context, const HttpRequest& request, JobRecord& 
   }
 }
 
+std::shared_ptr<void> attach_table_commit(ApiContext& context, JobRecord& record) {
+  constexpr std::chrono::seconds kProbeTimeout{10};
+  const JobInput input = parse_job(record.job_document).input;
+  if (!may_select_current_s3_table(input)) return nullptr;
+  const std::string& uri = input.paths.front();
+  const InputStorage storage = confine_storage(
+      context.options.storage, record.input_prefixes.empty() ? input.allowed_prefixes : record.input_prefixes);
+  const auto probe = std::make_shared<std::future<std::optional<TableFormat>>>(
+      std::async(std::launch::async | std::launch::deferred, find_table_format, storage, uri));
+  if (probe->wait_for(kProbeTimeout) == std::future_status::timeout) return probe;
+  std::optional<TableFormat> format;
+  try {
+    format = probe->get();
+  } catch (const Error& error) {
+    log_info(record.id, "cannot look for a table at submission: {}", error.what());
+  }
+  if (format) record.table_commit = fetch_last_commit(storage, uri, *format);
+  return nullptr;
+}
+
 bool pin_table_snapshot(ApiContext& context, const JobRecord& record, uint64_t record_checksum) {
   if (record.listing.empty()) return false;
-  // A table's listing has one entry, so its token holds it.
+  // A table's listing has two entries, so its token holds it.
   const ListingToken token = parse_listing_token(record.listing);
   if (!token.digest.empty() || !decode_path_listing(token.content).is_table) return false;
   const auto stored = std::make_shared<JobRecord>(JobRecord{.id = record.id,

@@ -28,13 +28,18 @@ void run_unless_blocked(ApiContext& context, const JobInput& input, std::functio
 // it sets record.listing_refusal, which becomes the job's outcome.
 void attach_listing(ApiContext& context, const HttpRequest& request, JobRecord& record);
 
+// Sets record.table_commit if the job reads the current state of a table on S3. If S3 does not say in time whether the
+// path is a table, the job is accepted without it, and refused if it is one. The result is then the unfinished request,
+// whose destructor blocks, and otherwise null.
+[[nodiscard]] std::shared_ptr<void> attach_table_commit(ApiContext& context, JobRecord& record);
+
 // Runs `attempt`, which builds an inventory for an HTTP request, with that request's memory and crash records.
 void run_inventory_attempts(ApiContext& context, const nlohmann::json& job_document, FileListMemory& memory,
                             const std::function<void(TaskRunner&)>& attempt);
 
-// Pins the job's inventory if record.listing is of a table, whose listing does not determine its snapshot. The pin's
-// key has `record_checksum`, so it has no effect unless `record` is stored, which also confirms it. Returns false if it
-// pins nothing, also after an error, which the job's own attempt then handles. Throws BlockedInputError.
+// Pins the job's inventory if record.listing is of a table, so that a queued job survives the removal of old metadata.
+// The pin's key has `record_checksum`, so it has no effect unless `record` is stored, which also confirms it. Returns
+// false if it pins nothing, also after an error: the job then resolves the listed commit. Throws BlockedInputError.
 bool pin_table_snapshot(ApiContext& context, const JobRecord& record, uint64_t record_checksum);
 
 }  // namespace exactsplit

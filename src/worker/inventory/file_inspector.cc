@@ -6,6 +6,7 @@
 #include "common/canonical_json.h"
 #include "input/inspection/column_order.h"
 #include "input/inspection/duplicate_files.h"
+#include "input/inspection/named_table_files.h"
 #include "input/inspection/table_inventory.h"
 #include "input/inventory/blocked_paths.h"
 #include "input/io/file_operation.h"
@@ -112,13 +113,15 @@ PathView FileInspector::view_paths(const JobInput& input, FileListMemory& memory
 }
 
 Inventory FileInspector::build_inventory(const nlohmann::json& job_document, const PathView* view,
-                                         TaskRunner& task_runner, FileListMemory& memory) const {
+                                         TaskRunner& task_runner, FileListMemory& memory,
+                                         const std::optional<TableCommit>& s3_commit) const {
   const JobInput input = parse_job(job_document).input;
   if (const auto error = find_blocked_job_error(input)) throw Error(*error);
   // A peer of another release has another default.
   nlohmann::json document = job_document;
   document["input"]["reader_version"] = input.reader_version;
-  if (!has_plain_paths(input)) return build_own_inventory(document, nullptr, task_runner, memory);
+  if (!has_plain_paths(input))
+    return build_own_inventory(document, nullptr, task_runner, memory, /*lacks_files=*/false, s3_commit);
   if (view != nullptr) return build_viewed_inventory(document, *view, task_runner, memory);
   std::optional<PathView> own_view;
   try {
@@ -141,7 +144,7 @@ Inventory FileInspector::build_viewed_inventory(const nlohmann::json& job_docume
                                                 TaskRunner& task_runner, FileListMemory& memory) const {
   const bool has_all_files = check_own_view(pool_, view);
   std::optional<std::vector<WorkerIdentity>> holders;
-  if (!has_all_files || !(view.listing.is_on_network || view.listing.is_table)) holders = check_peer_views(pool_, view);
+  if (!has_all_files || !view.listing.is_on_network) holders = check_peer_views(pool_, view);
   const auto is_final = [](const Error& error) { return error.get_cause() != ErrorCause::kAccessDenied; };
   std::optional<Error> error;
   try {
@@ -164,10 +167,13 @@ Inventory FileInspector::build_viewed_inventory(const nlohmann::json& job_docume
 }
 
 Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document, const PathListing* listing,
-                                             TaskRunner& task_runner, FileListMemory& memory, bool lacks_files) const {
+                                             TaskRunner& task_runner, FileListMemory& memory, bool lacks_files,
+                                             const std::optional<TableCommit>& s3_commit) const {
   const JobInput input = parse_job(job_document).input;
   const InputStorage storage = get_job_storage(job_document);
-  if (std::optional<Inventory> inventory = find_table_inventory(storage, input, memory)) return std::move(*inventory);
+  const std::optional<TableCommit> last_commit = listing != nullptr ? listing->find_table_commit() : s3_commit;
+  if (std::optional<Inventory> inventory = find_table_inventory(storage, input, last_commit, memory))
+    return std::move(*inventory);
   std::vector<std::string> remote_paths = input.paths;
   std::erase_if(remote_paths, [](const std::string& path) { return is_plain_path(path) || is_local_uri(path); });
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {

@@ -34,9 +34,10 @@ class FileInspector {
   // Pins the files of `view`, once every worker has compared them with its own. Lists the S3 paths of `job_document`,
   // and asks every worker for its files under the local:// paths. Without a `view`, the viewer of the plain paths is
   // this worker, or else the first other one that can list them. Throws PeerMemoryRefusal if the only workers with the
-  // files are too small.
+  // files are too small. A table counts up to the commit that `view` has, or on S3 up to `s3_commit`.
   [[nodiscard]] Inventory build_inventory(const nlohmann::json& job_document, const PathView* view,
-                                          TaskRunner& task_runner, FileListMemory& memory) const;
+                                          TaskRunner& task_runner, FileListMemory& memory,
+                                          const std::optional<TableCommit>& s3_commit = {}) const;
 
   // Returns an error if a system call of this worker on a path of the job, other than a local:// one, has been blocked
   // for the stall timeout. The two methods above throw that at their start, but not while their own call blocks.
@@ -48,8 +49,8 @@ class FileInspector {
                                                  TaskRunner& task_runner, FileListMemory& memory) const;
   // `listing` is null if the job has no plain path. With `lacks_files`, other workers inspect what this one lacks.
   [[nodiscard]] Inventory build_own_inventory(const nlohmann::json& job_document, const PathListing* listing,
-                                              TaskRunner& task_runner, FileListMemory& memory,
-                                              bool lacks_files = false) const;
+                                              TaskRunner& task_runner, FileListMemory& memory, bool lacks_files = false,
+                                              const std::optional<TableCommit>& s3_commit = {}) const;
   // Returns an error if a system call on a path of the result of `get_input` has been blocked for `timeout`.
   [[nodiscard]] static std::optional<Error> find_blocked_error(std::chrono::milliseconds timeout,
                                                                const std::function<JobInput()>& get_input);

@@ -1,5 +1,6 @@
 #include "worker/inventory/held_files.h"
 
+#include "input/inspection/named_table_files.h"
 #include "input/io/file_operation.h"
 #include "input/listing/input_snapshot.h"
 #include "input/paths/file_uri.h"
@@ -62,6 +63,7 @@ HeldFiles inspect_held_files(const HeldFilesRequest& request, const InputStorage
   };
   held.inspected.files = pin_input_snapshot(paths, storage, input.reader_version, pin_files,
                                             {.memory = &memory, .denial_message = &held.listing_denial}, is_omitted);
+  check_table_file_list(storage, held.inspected.files, input, memory);
   return held;
 }
 

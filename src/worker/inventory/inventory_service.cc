@@ -4,6 +4,7 @@
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
+#include "input/inspection/table_inventory.h"
 #include "input/inventory/inventory_agreement.h"
 #include "input/listing/path_viewer.h"
 #include "input/paths/file_uri.h"
@@ -165,7 +166,17 @@ std::shared_ptr<const Inventory> InventoryService::create_job_inventory(const Jo
   if (!record.listing_refusal.empty()) throw_refused("{}", record.listing_refusal);
   const std::optional<PathView> view =
       record.listing.empty() ? std::nullopt : std::optional(load_view(record.listing, memory));
-  return create_inventory(job_store_.complete_job_document(record), *activity, memory, view ? &*view : nullptr);
+  const nlohmann::json document = job_store_.complete_job_document(record);
+  auto inventory = create_inventory(document, *activity, memory, view ? &*view : nullptr, record.table_commit);
+  if (inventory->table && !record.table_commit && record.default_reader_version > kReaderVersionOfRelease06) {
+    if (const JobInput input = parse_job(document).input; may_select_current_s3_table(input)) {
+      throw_refused(
+          "cannot read table {}: S3 did not show its last commit when the job was submitted, so it may have later "
+          "rows; submit the job again, or set input.snapshot to a version or an id",
+          quote_text(input.paths.front()));
+    }
+  }
+  return inventory;
 }
 
 uint64_t InventoryService::get_activity_count(const std::string& job_id) {
@@ -209,7 +220,8 @@ bool InventoryService::try_retain_small_inventory(const Inventory& inventory) {
 
 std::shared_ptr<const Inventory> InventoryService::create_inventory(const nlohmann::json& job_document,
                                                                     TaskRunner& task_runner, FileListMemory& memory,
-                                                                    const PathView* view) {
+                                                                    const PathView* view,
+                                                                    const std::optional<TableCommit>& s3_commit) {
   const JobInput input = parse_job(job_document).input;
   check_absolute_paths(input);
   if (!input.expected_row_count && std::ranges::any_of(input.paths, is_local_uri)) {
@@ -217,8 +229,8 @@ std::shared_ptr<const Inventory> InventoryService::create_inventory(const nlohma
         "invalid job at $.input.expected_row_count: it is required for local:// paths, because a worker that is down "
         "hides its files");
   }
-  const auto inventory =
-      std::make_shared<const Inventory>(file_inspector_.build_inventory(job_document, view, task_runner, memory));
+  const auto inventory = std::make_shared<const Inventory>(
+      file_inspector_.build_inventory(job_document, view, task_runner, memory, s3_commit));
   Bytes bytes = put_inventory(*inventory);
   cache_inventory(inventory, bytes.size());
   object_relay_.cache_object(get_inventory_key(inventory->digest), std::move(bytes));

@@ -12,6 +12,7 @@
 #include "common/worker_identity.h"
 #include "input/inventory/file_list_memory.h"
 #include "input/inventory/inventory.h"
+#include "input/tables/table_commit.h"
 #include "worker/runtime/lru_cache.h"
 
 namespace exactsplit {
@@ -66,7 +67,8 @@ class InventoryService {
 
   // Builds and stores an inventory of input.paths, ignoring input.inventory. See FileInspector::build_inventory.
   std::shared_ptr<const Inventory> create_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
-                                                    FileListMemory& memory, const PathView* view = nullptr);
+                                                    FileListMemory& memory, const PathView* view = nullptr,
+                                                    const std::optional<TableCommit>& s3_commit = {});
   // The same with this worker as the viewer of the plain paths.
   std::shared_ptr<const Inventory> create_viewed_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
                                                            FileListMemory& memory);

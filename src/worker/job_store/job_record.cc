@@ -145,6 +145,8 @@ Bytes encode_job_record(const JobRecord& record) {
   if (!record.archive_uri.empty()) document["archive_uri"] = record.archive_uri;
   if (!record.listing.empty()) document["listing"] = record.listing;
   if (!record.listing_refusal.empty()) document["listing_refusal"] = record.listing_refusal;
+  if (const std::optional<TableCommit>& commit = record.table_commit)
+    document["table_commit"] = {{"name", commit->name}, {"modification_time_ms", commit->modification_time_ms}};
   // A refusal may quote a name that is not UTF-8.
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
@@ -174,6 +176,8 @@ JobRecord decode_job_record(ByteView bytes, RecordContent content) {
     record.archive_uri = document.value("archive_uri", "");
     record.listing = document.value("listing", "");
     record.listing_refusal = document.value("listing_refusal", "");
+    if (const auto commit = document.find("table_commit"); commit != document.end())
+      record.table_commit = {commit->at("name").get<std::string>(), commit->at("modification_time_ms").get<int64_t>()};
     if (content == RecordContent::kWithoutDocuments) record.job_document = record.parameters = nullptr;
     return record;
   });

@@ -12,6 +12,7 @@
 #include "common/job_priority.h"
 #include "common/mount.h"
 #include "common/worker_identity.h"
+#include "input/tables/table_commit.h"
 #include "model/job.h"
 #include "store/object_reader.h"
 #include "worker/job_store/owner_index.h"
@@ -50,8 +51,9 @@ struct JobRecord {
   Volume output_volume;                                    // Of an apply job that writes to a directory.
   std::string archive_uri;  // Where `prepare` has kept blocks of the cited manifest, if it has.
   // At most one is set, and only if the job has plain paths, cites no inventory and is of release 0.6.0 or later.
-  std::string listing;          // A ListingToken: the files that those paths mean.
-  std::string listing_refusal;  // Why the acceptor could not list them.
+  std::string listing;                      // A ListingToken: the files that those paths mean.
+  std::string listing_refusal;              // Why the acceptor could not list them.
+  std::optional<TableCommit> table_commit;  // The last one of a table on S3, when the job was submitted.
   // Of the stored bytes; set by decode_job_record. It distinguishes two jobs with one id, of which the first was lost
   // when the store was restored from a backup.
   uint64_t checksum = 0;

@@ -91,13 +91,20 @@ TEST(IcebergMetadataTest, NamesUnsupportedOrInvalidMetadata) {
       {"/format-version", 4, "format-version=4 is not supported"},
       {"/snapshots/2/key-id", "key", "encryption is not supported"},
       {"/current-snapshot-id", 1e30, "expected an integer"},
-      {"/schemas/1/fields/0/initial-default", "x", R"(in column "new", initial-default="x")"},
       {"/schemas/1/fields/-", {{"id", 1}, {"name", "other"}, {"type", "int"}}, "repeats a name or an id"},
   };
   for (const auto& [path, value, message] : cases) {
     EXPECT_THAT([&] { return create_metadata_with(path, value).select_scan({}); },
                 ThrowsMessage<Error>(HasSubstr(message)));
   }
+}
+
+TEST(IcebergMetadataTest, MakesOnlyTheColumnWithAnInvalidDefaultUnreadable) {
+  const IcebergMetadata metadata = create_metadata_with(
+      "/schemas/1/fields/-", {{"id", 2}, {"name", "a"}, {"type", "int"}, {"initial-default", "x"}});
+  const std::vector<TableColumn> columns = metadata.select_scan({}).description.columns;
+  EXPECT_EQ(columns.at(0).type, ValueType::kSigned);
+  EXPECT_EQ(columns.at(1).type, ValueType::kUnsupported);
 }
 
 TEST(IcebergTypesTest, GivesDefaultAndPartitionValueOneRepresentation) {
@@ -108,6 +115,7 @@ TEST(IcebergTypesTest, GivesDefaultAndPartitionValueOneRepresentation) {
       {"long", INT64_MIN, INT64_MIN, "", INT64_MIN},
       {"float", 0.1, double{0.1F}, "", double{0.1F}},
       {"decimal(9, 2)", "-1.50", ByteView("\xFF\x6A"), "decimal", "-1.5"},
+      {"decimal(18, 8)", "5.0E-7", ByteView("\x32"), "decimal", "5e-7"},
       {"date", "1969-12-31", int64_t{-1}, "date", int64_t{-1}},
       {"time", "00:00:01.000002", int64_t{1'000'002}, "time-micros", int64_t{1'000'002}},
       {"timestamp", "1970-01-02", int64_t{1}, "date", int64_t{86'400'000'000}},

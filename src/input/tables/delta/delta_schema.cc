@@ -12,9 +12,9 @@
 
 #include "common/canonical_json.h"
 #include "input/cells/date_text.h"
-#include "input/cells/decimal.h"
 #include "input/cells/value_text.h"
 #include "input/parquet/parquet_schema.h"
+#include "input/tables/decimal_value.h"
 #include "input/tables/delta/log_fields.h"
 
 namespace exactsplit {
@@ -44,11 +44,34 @@ std::set<std::string> parse_reader_features(const JsonField& protocol) {
   return features;
 }
 
-MappingMode parse_mapping_mode(const JsonField& metadata) {
-  constexpr auto kModeNames = std::to_array<std::string_view>({"none", "name", "id"});
+std::optional<JsonField> find_property(const JsonField& metadata, std::string_view name) {
   const auto configuration = find_value(metadata, "configuration");
-  const auto mode = configuration ? find_value(*configuration, "delta.columnMapping.mode") : std::nullopt;
-  return mode ? static_cast<MappingMode>(mode->get_name_index(kModeNames)) : MappingMode::kNone;
+  return configuration ? find_value(*configuration, name) : std::nullopt;
+}
+
+// Spark stores the mode as its user has spelled it.
+MappingMode parse_mapping_mode(const JsonField& metadata) {
+  constexpr std::array kModeNames = {"none", "name", "id"};
+  const auto mode = find_property(metadata, "delta.columnMapping.mode");
+  if (!mode) return MappingMode::kNone;
+  for (size_t index = 0; index < kModeNames.size(); ++index) {
+    if (::strcasecmp(mode->get_string().c_str(), kModeNames[index]) == 0) return static_cast<MappingMode>(index);
+  }
+  mode->throw_unexpected(R"("none", "name" or "id")");
+}
+
+bool publishes_iceberg_metadata(const JsonField& metadata) {
+  const auto formats = find_property(metadata, "delta.universalFormat.enabledFormats");
+  return formats && ::strcasestr(get_text(*formats).c_str(), "iceberg") != nullptr;
+}
+
+// Omits the fields of nested columns, which may have any depth and are never read.
+nlohmann::json parse_top_level_fields(const std::string& text) {
+  constexpr int kMaxDepth = 4;  // That of $.fields[0].metadata.KEY.
+  const auto is_kept = [](int depth, auto /*event*/, const nlohmann::json& /*value*/) { return depth <= kMaxDepth; };
+  nlohmann::json document = nlohmann::json::parse(text, is_kept, /*allow_exceptions=*/false);
+  if (document.is_discarded()) throw_refused("invalid schemaString: cannot parse JSON: {}", quote_excerpt(text));
+  return document;
 }
 
 template <typename Number>
@@ -85,21 +108,6 @@ ValueType convert_type(const std::string& type_name) {
   return type == types_by_name.end() ? kUnsupported : type->second;
 }
 
-std::optional<TableValue> parse_decimal(const std::string& text, int32_t scale) {
-  // Bounds the exponent, which Arrow uses as an index.
-  const size_t exponent_index = text.find_first_of("eE");
-  if (exponent_index != std::string::npos && text.size() - exponent_index > 4) return std::nullopt;
-  arrow::Decimal256 value;
-  int32_t precision = 0;
-  int32_t text_scale = 0;
-  if (!arrow::Decimal256::FromString(text, &value, &precision, &text_scale).ok() ||
-      std::max(precision, text_scale) > arrow::Decimal128::kMaxPrecision)
-    return std::nullopt;
-  const arrow::Result<arrow::Decimal256> rescaled = value.Rescale(text_scale, scale);
-  if (!rescaled.ok()) return std::nullopt;
-  return format_scaled_decimal(rescaled->ToIntegerString(), scale);
-}
-
 std::optional<TableValue> parse_value(ValueType type, const std::string& type_name, const std::string& text) {
   if (text.empty() || type == ValueType::kUnsupported) return TableValue();
   if (type == ValueType::kText) return text;
@@ -125,8 +133,9 @@ DeltaSchema parse_delta_schema(const nlohmann::json& protocol, const nlohmann::j
   if (const JsonField provider = root.get_member("format").get_member("provider"); provider.get_string() != "parquet")
     provider.throw_unexpected(R"("parquet")");
   const MappingMode mode = features.contains("columnMapping") ? parse_mapping_mode(root) : MappingMode::kNone;
-  const nlohmann::json document = parse_strict_json(root.get_member("schemaString").get_string(), "schemaString");
-  DeltaSchema schema{.allows_deletion_vectors = features.contains("deletionVectors")};
+  const nlohmann::json document = parse_top_level_fields(root.get_member("schemaString").get_string());
+  DeltaSchema schema{.allows_deletion_vectors = features.contains("deletionVectors"),
+                     .publishes_iceberg_metadata = publishes_iceberg_metadata(root)};
   std::vector<DeltaPartitionColumn> candidates;
   for (const JsonField& field : JsonField(document, "schemaString").get_member("fields").list_elements()) {
     const JsonField type = field.get_member("type");

@@ -19,6 +19,7 @@ struct DeltaSchema {
   std::vector<TableColumn> columns;
   std::vector<DeltaPartitionColumn> partition_columns;
   bool allows_deletion_vectors = false;
+  bool publishes_iceberg_metadata = false;
 };
 
 // Also throws for an unsupported reader version or feature, by name.

@@ -132,14 +132,15 @@ TableSnapshot replay_log(const InputStorage& storage, const std::string& table_u
   });
   return {{TableFormat::kDelta, {.version = segment.version}, std::move(schema.columns)},
           std::move(files),
-          schema.allows_deletion_vectors};
+          schema.allows_deletion_vectors,
+          schema.publishes_iceberg_metadata};
 }
 
 }  // namespace
 
 TableSnapshot resolve_delta_snapshot(const InputStorage& storage, const std::string& uri,
-                                     const SnapshotSelector& selector, FileListMemory& memory) {
-  const LogSegment segment = select_log_segment(storage, uri, selector);
+                                     const SnapshotRequest& request, FileListMemory& memory) {
+  const LogSegment segment = select_log_segment(storage, uri, request, memory);
   try {
     return replay_log(storage, uri, segment, memory);
   } catch (const AbsentFileError& error) {

@@ -12,7 +12,7 @@ namespace exactsplit {
 // Replays the log of the Delta Lake table in the directory `uri`, by the Delta transaction log protocol up to reader
 // version 3. It reserves the live files and their deleted rows in `memory`. See table_snapshot.h.
 TableSnapshot resolve_delta_snapshot(const InputStorage& storage, const std::string& uri,
-                                     const SnapshotSelector& selector, FileListMemory& memory);
+                                     const SnapshotRequest& request, FileListMemory& memory);
 
 // Returns the greatest number of `listed` files that one version has, among those up to `version` whose later commits
 // the log retains. `live_indices` are the files of `version`.

@@ -1,14 +1,16 @@
 #include "input/tables/delta/log_segment.h"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <regex>
 
-#include "input/tables/table_snapshot.h"
+#include "input/tables/delta/log_actions.h"
+#include "input/tables/table_root.h"
 #include "input/tables/table_storage.h"
-#include "model/json_field.h"
+#include "model/reader_rules.h"
 
 namespace exactsplit {
 namespace {
@@ -44,40 +46,67 @@ LogListing list_log(const InputStorage& storage, const std::string& table_uri) {
   return listing;
 }
 
-// A commit with such a timestamp has it in its first action.
-std::optional<int64_t> read_in_commit_timestamp(const InputStorage& storage, const std::string& table_uri,
-                                                uint64_t version) {
-  const Bytes commit = read_table_file(storage, get_commit_uri(table_uri, version)).value_or("");
-  const auto action = nlohmann::json::parse(ByteView(commit).substr(0, commit.find('\n')), nullptr, false);
-  const nlohmann::json::json_pointer pointer("/commitInfo/inCommitTimestamp");
-  if (!action.contains(pointer) || !action.at(pointer).is_number_integer()) return std::nullopt;
-  return action.at(pointer).get<int64_t>();
+void remove_later_commits(const std::string& table_uri, const TableCommit& last_commit, LogListing& listing) {
+  auto& commits = listing.modification_times_by_commit;
+  const uint64_t version = parse_commit_number(last_commit.name).value_or(0);
+  const auto commit = commits.find(version);
+  if (commit == commits.end() || commit->second != last_commit.modification_time_ms)
+    throw_replaced_commit(table_uri, last_commit);
+  commits.erase(std::next(commit), commits.end());
+  listing.checkpoints.erase(listing.checkpoints.upper_bound(version), listing.checkpoints.end());
 }
 
-// Returns the last version that was committed up to `time_ms`.
+// Returns the time that a commit records. A copy of the table keeps it, unlike the modification time.
+std::optional<int64_t> read_commit_time(const InputStorage& storage, const std::string& uri, uint32_t reader_version,
+                                        FileListMemory& memory) {
+  const std::unique_ptr<FileReader> reader = open_table_file(storage, uri);
+  std::optional<int64_t> time_ms;
+  const auto read_time = [&](const nlohmann::json& action) {
+    const auto information = action.find("commitInfo");
+    if (information == action.end()) return;
+    const bool has_writer_time =
+        !information->contains("inCommitTimestamp") && reader_rules::kRecordedCommitTimes.applies_to(reader_version);
+    const auto value = information->find(has_writer_time ? "timestamp" : "inCommitTimestamp");
+    if (value != information->end() && value->is_number_integer()) time_ms = value->get<int64_t>();
+  };
+  if (reader) read_json_actions(*reader, {}, [&](uint64_t size_bytes) { memory.reserve_bytes(size_bytes); }, read_time);
+  return time_ms;
+}
+
+// Returns the last version that was committed up to `time_ms`. The search fixes one bit of it after the other, so later
+// commits do not change its result, even if the clocks of two writers disagree.
 std::optional<uint64_t> find_version_at(const InputStorage& storage, const std::string& table_uri,
-                                        std::map<uint64_t, int64_t> modification_times, int64_t time_ms) {
+                                        std::map<uint64_t, int64_t> modification_times, int64_t time_ms,
+                                        uint32_t reader_version, FileListMemory& memory) {
+  if (modification_times.empty()) return std::nullopt;
   // As in Spark, each commit is later than the previous one.
   int64_t previous_time_ms = INT64_MIN;
   for (int64_t& commit_time_ms : std::views::values(modification_times))
     previous_time_ms = commit_time_ms = std::max(commit_time_ms, previous_time_ms + 1);
-  bool has_in_commit_timestamps = true;  // They count only since they were last enabled.
-  for (const auto& [version, modification_time_ms] : std::views::reverse(modification_times)) {
-    const std::optional<int64_t> timestamp =
-        has_in_commit_timestamps ? read_in_commit_timestamp(storage, table_uri, version) : std::nullopt;
-    has_in_commit_timestamps = timestamp.has_value();
-    if (timestamp.value_or(modification_time_ms) <= time_ms) return version;
+  const auto is_committed = [&](uint64_t version) {
+    const auto commit = modification_times.lower_bound(version);
+    return commit != modification_times.end() &&
+           read_commit_time(storage, get_commit_uri(table_uri, commit->first), reader_version, memory)
+                   .value_or(commit->second) <= time_ms;
+  };
+  uint64_t version = 0;
+  if (!is_committed(version)) return std::nullopt;
+  for (uint64_t bit = std::bit_floor(modification_times.rbegin()->first); bit != 0; bit /= 2) {
+    if (is_committed(version + bit)) version += bit;
   }
-  return std::nullopt;
+  return version;
 }
 
 uint64_t select_version(const InputStorage& storage, const std::string& table_uri, const LogListing& listing,
-                        const SnapshotSelector& selector) {
+                        const SnapshotRequest& request, FileListMemory& memory) {
+  const SnapshotSelector& selector = request.selector;
   const auto& commits = listing.modification_times_by_commit;
   if (selector.id) throw_invalid_table(table_uri, R"(input.snapshot has an "id", but a Delta table has a "version")");
   if (commits.empty() && listing.checkpoints.empty()) throw_invalid_table(table_uri, "its _delta_log has no commit");
   if (const std::optional<int64_t> time_ms = parse_selected_time(selector)) {
-    if (const std::optional<uint64_t> version = find_version_at(storage, table_uri, commits, *time_ms)) return *version;
+    if (const std::optional<uint64_t> version =
+            find_version_at(storage, table_uri, commits, *time_ms, request.reader_version, memory))
+      return *version;
     throw_expired_snapshot(table_uri, selector, "the log has only later commits");
   }
   const uint64_t last_version = std::max(commits.empty() ? 0 : commits.rbegin()->first,
@@ -89,16 +118,17 @@ uint64_t select_version(const InputStorage& storage, const std::string& table_ur
 
 }  // namespace
 
-std::string get_log_uri(const std::string& table_uri) { return resolve_table_uri(table_uri, "_delta_log"); }
+std::string get_log_uri(const std::string& table_uri) { return get_commit_directory(table_uri, TableFormat::kDelta); }
 
 std::string get_commit_uri(const std::string& table_uri, uint64_t version) {
   return fmt::format("{}/{:020}.json", get_log_uri(table_uri), version);
 }
 
-LogSegment select_log_segment(const InputStorage& storage, const std::string& table_uri,
-                              const SnapshotSelector& selector) {
-  const LogListing listing = list_log(storage, table_uri);
-  const uint64_t version = select_version(storage, table_uri, listing, selector);
+LogSegment select_log_segment(const InputStorage& storage, const std::string& table_uri, const SnapshotRequest& request,
+                              FileListMemory& memory) {
+  LogListing listing = list_log(storage, table_uri);
+  if (request.last_commit) remove_later_commits(table_uri, *request.last_commit, listing);
+  const uint64_t version = select_version(storage, table_uri, listing, request, memory);
   const auto later_checkpoint = listing.checkpoints.upper_bound(version);
   if (later_checkpoint == listing.checkpoints.begin()) return {version, {}, {0, version + 1}};
   const auto& [checkpoint_version, uris] = *std::prev(later_checkpoint);

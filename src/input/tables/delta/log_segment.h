@@ -5,8 +5,9 @@
 #include <vector>
 
 #include "common/range_set.h"
+#include "input/inventory/file_list_memory.h"
 #include "input/io/input_storage.h"
-#include "model/snapshot_selector.h"
+#include "input/tables/table_snapshot.h"
 
 namespace exactsplit {
 
@@ -22,7 +23,7 @@ std::string get_commit_uri(const std::string& table_uri, uint64_t version);
 
 // Lists the log, and selects the version and the newest complete checkpoint up to it. A listing may omit a commit that
 // is being written, so the commits are not checked. Throws as a resolver does.
-LogSegment select_log_segment(const InputStorage& storage, const std::string& table_uri,
-                              const SnapshotSelector& selector);
+LogSegment select_log_segment(const InputStorage& storage, const std::string& table_uri, const SnapshotRequest& request,
+                              FileListMemory& memory);
 
 }  // namespace exactsplit

@@ -7,6 +7,7 @@
 #include "common/canonical_json.h"
 #include "common/error.h"
 #include "input/tables/table_snapshot.h"
+#include "model/reader_rules.h"
 
 namespace exactsplit {
 namespace {
@@ -62,26 +63,44 @@ std::string get_property(const json& document, const char* key) {
   return properties == nullptr ? "" : properties->value(key, "");
 }
 
-// Some writers remove an expired snapshot from the middle of snapshot-log, which extends its predecessor's interval.
-bool may_have_expired_successor(const json& document, const json& entry, const json& next_entry) {
-  const json* snapshot = find_snapshot(document, get_integer(entry, "snapshot-id"));
+// Returns whether `next_entry` of snapshot-log is the commit of a child of the snapshot of `entry`.
+bool is_followed_by_child(const json& document, const json& entry, const json& next_entry) {
   const json* next = find_snapshot(document, get_integer(next_entry, "snapshot-id"));
-  if (snapshot == nullptr || next == nullptr) return false;
-  const bool is_rollback = get_integer(*next, "timestamp-ms") < get_integer(entry, "timestamp-ms");
-  const std::optional<int64_t> parent_id = find_integer(*next, "parent-snapshot-id");
-  const bool is_consecutive = static_cast<uint64_t>(find_integer(*snapshot, "sequence-number").value_or(0)) + 1 ==
-                              static_cast<uint64_t>(find_integer(*next, "sequence-number").value_or(0));
-  return !is_rollback && !is_consecutive && (!parent_id || find_snapshot(document, *parent_id) == nullptr);
+  return next != nullptr && find_integer(*next, "parent-snapshot-id") == get_integer(entry, "snapshot-id") &&
+         get_integer(*next, "timestamp-ms") == get_integer(next_entry, "timestamp-ms");
 }
 
+// Returns whether the metadata file that was written at `begin_ms` was still the last one at `end_ms`.
+bool is_metadata_unchanged(const json& document, int64_t begin_ms, int64_t end_ms) {
+  std::set<int64_t> update_times = {get_integer(document, "last-updated-ms")};
+  for (const json& entry : list_elements(document, "metadata-log"))
+    update_times.insert(get_integer(entry, "timestamp-ms"));
+  const auto later_time = update_times.upper_bound(end_ms);
+  return later_time != update_times.begin() && *std::prev(later_time) == begin_ms;
+}
+
+// Sequence numbers count the snapshots from format version 2 on.
+bool retains_all_snapshots(const json& document) {
+  int64_t last_number = find_integer(document, "last-sequence-number").value_or(0);
+  for (const json& snapshot : list_elements(document, "snapshots")) {
+    const int64_t number = find_integer(snapshot, "sequence-number").value_or(0);
+    if (number <= 0) return false;
+    last_number = std::max(last_number, number);
+  }
+  return last_number == std::ssize(list_elements(document, "snapshots"));
+}
+
+// Some writers remove the entries of an expired snapshot from the middle of snapshot-log. So an entry's snapshot counts
+// as current until the next entry only with evidence that none was between them.
 int64_t find_snapshot_id_at(const json& document, int64_t time_ms) {
   const json::array_t& log = list_elements(document, "snapshot-log");
   for (size_t index = log.size(); index-- > 0;) {
     const int64_t entry_time_ms = get_integer(log[index], "timestamp-ms");
     if (entry_time_ms > time_ms) continue;
     if (entry_time_ms < time_ms && index + 1 < log.size() &&
-        may_have_expired_successor(document, log[index], log[index + 1])) {
-      throw ExpiredSnapshotError("snapshot-log has a gap at that time");
+        !is_followed_by_child(document, log[index], log[index + 1]) &&
+        !is_metadata_unchanged(document, entry_time_ms, time_ms) && !retains_all_snapshots(document)) {
+      throw ExpiredSnapshotError("snapshot-log may have a gap at that time");
     }
     return get_integer(log[index], "snapshot-id");
   }
@@ -114,8 +133,10 @@ const json& get_schema(const json& document, int64_t id) {
   throw ExpiredSnapshotError(fmt::format("the metadata has no schema-id={}", id));
 }
 
-std::map<int64_t, std::vector<std::string>> parse_name_mapping(const json& document) {
-  std::map<int64_t, std::vector<std::string>> names_by_id;
+using NameMapping = std::map<int64_t, std::vector<std::string>>;  // By field id.
+
+NameMapping parse_name_mapping(const json& document) {
+  NameMapping names_by_id;
   const std::string text = get_property(document, "schema.name-mapping.default");
   if (text.empty()) return names_by_id;
   const json mapping = json::parse(text);
@@ -127,31 +148,49 @@ std::map<int64_t, std::vector<std::string>> parse_name_mapping(const json& docum
   return names_by_id;
 }
 
+// A table has one name mapping, in which writers move a name to the field that has it last. Gives each name that a
+// schema after `schema_id` has moved back to the field that had it until then.
+void restore_moved_names(const json& document, int64_t schema_id, NameMapping& names_by_id) {
+  std::map<int64_t, const json*> schemas_by_id;
+  for (const json& schema : list_elements(document, "schemas"))
+    schemas_by_id[find_integer(schema, "schema-id").value_or(0)] = &schema;
+  std::map<std::string, int64_t> earlier_ids_by_name;
+  for (const auto& [other_schema_id, schema] : schemas_by_id) {
+    for (const json& field : list_elements(*schema, "fields")) {
+      const auto name = field.at("name").get<std::string>();
+      const int64_t id = get_integer(field, "id");
+      if (other_schema_id <= schema_id) earlier_ids_by_name[name] = id;
+      const auto earlier = earlier_ids_by_name.find(name);
+      if (other_schema_id <= schema_id || earlier == earlier_ids_by_name.end() || earlier->second == id) continue;
+      std::vector<std::string>& earlier_names = names_by_id[earlier->second];
+      if (std::erase(names_by_id[id], name) > 0 && std::ranges::count(earlier_names, name) == 0)
+        earlier_names.push_back(name);
+    }
+  }
+}
+
 // Returns the partition field that the identity transform of each column gives, by the column's id.
-std::map<int64_t, IcebergPartitionField> add_columns(const json& document, const json& schema,
+std::map<int64_t, IcebergPartitionField> add_columns(const json& schema, NameMapping names_by_id,
                                                      std::vector<TableColumn>& columns) {
-  std::map<int64_t, std::vector<std::string>> names_by_id = parse_name_mapping(document);
   std::map<int64_t, IcebergPartitionField> identities;
   std::set<std::string> names;
   for (const json& field : list_elements(schema, "fields")) {
     const int64_t id = get_integer(field, "id");
-    const IcebergType type = parse_iceberg_type(field.at("type"));
+    IcebergType type = parse_iceberg_type(field.at("type"));
+    const json* initial_default = find_member(field, "initial-default");
+    const auto default_value =
+        initial_default == nullptr ? TableValue() : convert_default_value(*initial_default, type);
+    if (!default_value) type = {};  // The column is then refused only if it is used.
     TableColumn column{.name = field.at("name").get<std::string>(),
                        .type = type.value_type,
                        .field_id = static_cast<int32_t>(id),
                        .stored_names = names_by_id[id],
+                       .default_value = default_value.value_or(TableValue()),
                        .is_uuid = type.encoding == IcebergType::Encoding::kUuid};
     const IcebergPartitionField identity{.column_index = static_cast<uint32_t>(columns.size()), .type = type};
     if (column.field_id != id || !identities.emplace(id, identity).second || !names.insert(column.name).second) {
       throw_refused("the column {} with id={} repeats a name or an id, or its id exceeds 32 bits",
                     quote_text(column.name), id);
-    }
-    if (const json* value = find_member(field, "initial-default")) {
-      try {
-        column.default_value = convert_default_value(*value, type);
-      } catch (const Error& error) {
-        throw_refused("in column {}, {}", quote_text(column.name), error.what());
-      }
     }
     columns.push_back(std::move(column));
   }
@@ -184,7 +223,8 @@ bool may_have_delete_files(const json& snapshot) {
   return count == nullptr || *count != "0";
 }
 
-IcebergScan create_scan(const json& document, const SnapshotSelector& selector, std::optional<int64_t> time_ms) {
+IcebergScan create_scan(const json& document, const SnapshotSelector& selector, std::optional<int64_t> time_ms,
+                        uint32_t reader_version) {
   IcebergScan scan{.description = {.format = TableFormat::kIceberg}};
   int64_t schema_id = get_current_schema_id(document);
   if (const json* snapshot = select_snapshot(document, selector, time_ms)) {
@@ -203,7 +243,12 @@ IcebergScan create_scan(const json& document, const SnapshotSelector& selector, 
   }
   scan.may_have_had_delete_files = get_integer(document, "format-version") > 1 &&
                                    std::ranges::any_of(list_elements(document, "snapshots"), may_have_delete_files);
-  const auto identities = add_columns(document, get_schema(document, schema_id), scan.description.columns);
+  NameMapping names_by_id = parse_name_mapping(document);
+  if (reader_rules::kEarlierNameMapping.applies_to(reader_version) && !names_by_id.empty() &&
+      schema_id != get_current_schema_id(document))
+    restore_moved_names(document, schema_id, names_by_id);
+  const auto identities =
+      add_columns(get_schema(document, schema_id), std::move(names_by_id), scan.description.columns);
   for (const json& spec : list_elements(document, "partition-specs")) {
     scan.partition_specs[get_integer(spec, "spec-id")] =
         parse_partition_spec(list_elements(spec, "fields"), identities);
@@ -247,9 +292,10 @@ IcebergMetadata::IcebergMetadata(std::string uri, std::string_view text)
   });
 }
 
-IcebergScan IcebergMetadata::select_scan(const SnapshotSelector& selector) const {
+IcebergScan IcebergMetadata::select_scan(const SnapshotSelector& selector, uint32_t reader_version) const {
   const std::optional<int64_t> time_ms = parse_selected_time(selector);
-  return run_with_table_errors(uri_, selector, [&] { return create_scan(*document_, selector, time_ms); });
+  return run_with_table_errors(uri_, selector,
+                               [&] { return create_scan(*document_, selector, time_ms, reader_version); });
 }
 
 std::vector<int64_t> IcebergMetadata::list_snapshot_ids() const {

@@ -12,6 +12,7 @@
 
 #include "input/inventory/table_schema.h"
 #include "input/tables/iceberg/iceberg_types.h"
+#include "model/reader_version.h"
 
 namespace exactsplit {
 
@@ -48,7 +49,8 @@ class IcebergMetadata {
   // The current snapshot has the current schema, and a selected one has that of its commit. The description's selector
   // selects the same snapshot and schema in any later metadata file that retains them. Also throws as
   // throw_expired_snapshot does.
-  [[nodiscard]] IcebergScan select_scan(const SnapshotSelector& selector) const;
+  [[nodiscard]] IcebergScan select_scan(const SnapshotSelector& selector,
+                                        uint32_t reader_version = kLatestReaderVersion) const;
   // Returns the ids of the retained snapshots, usually in the order of their commits.
   [[nodiscard]] std::vector<int64_t> list_snapshot_ids() const;
 

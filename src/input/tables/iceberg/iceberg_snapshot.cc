@@ -33,9 +33,9 @@ uint64_t estimate_entry_memory(const IcebergEntry& entry) {
 
 // Frees the metadata, which may be far larger than both results.
 std::pair<IcebergScan, IcebergFiles> select_scan(const InputStorage& storage, const std::string& uri,
-                                                 const SnapshotSelector& selector, FileListMemory& memory) {
-  const IcebergMetadata metadata = read_iceberg_metadata(storage, uri, memory);
-  IcebergScan scan = metadata.select_scan(selector);
+                                                 const SnapshotRequest& request, FileListMemory& memory) {
+  const IcebergMetadata metadata = read_iceberg_metadata(storage, uri, request, memory);
+  IcebergScan scan = metadata.select_scan(request.selector, request.reader_version);
   IcebergFiles files(storage, uri, scan.description.snapshot, metadata);
   return {std::move(scan), std::move(files)};
 }
@@ -79,8 +79,8 @@ LiveEntries read_live_entries(const IcebergScan& scan, const IcebergFiles& files
 }  // namespace
 
 TableSnapshot resolve_iceberg_snapshot(const InputStorage& storage, const std::string& uri,
-                                       const SnapshotSelector& selector, FileListMemory& memory) {
-  auto [scan, files] = select_scan(storage, uri, selector, memory);
+                                       const SnapshotRequest& request, FileListMemory& memory) {
+  auto [scan, files] = select_scan(storage, uri, request, memory);
   auto [data_files, delete_files] = read_live_entries(scan, files, memory);
   if (const auto file = std::ranges::adjacent_find(data_files, {}, &IcebergEntry::path); file != data_files.end()) {
     files.throw_invalid(fmt::format("{} lists the data file {} twice", describe_snapshot(scan.description.snapshot),
@@ -103,7 +103,7 @@ TableSnapshot resolve_iceberg_snapshot(const InputStorage& storage, const std::s
 
 size_t count_coexisting_iceberg_files(const InputStorage& storage, const std::string& uri, const ListedFiles& listed,
                                       FileListMemory& memory) {
-  const IcebergMetadata metadata = read_iceberg_metadata(storage, uri, memory);
+  const IcebergMetadata metadata = read_iceberg_metadata(storage, uri, {.accepts_newest_metadata = true}, memory);
   const std::vector<int64_t> ids = metadata.list_snapshot_ids();
   std::map<std::string, size_t> counts_by_manifest;
   size_t max_count = 0;

@@ -11,9 +11,10 @@ namespace exactsplit {
 // The resolver of Iceberg's format versions 1 to 3. `uri` is a table's directory or one of its metadata files. It
 // reserves the metadata file and the live files in `memory` before it holds them.
 TableSnapshot resolve_iceberg_snapshot(const InputStorage& storage, const std::string& uri,
-                                       const SnapshotSelector& selector, FileListMemory& memory);
+                                       const SnapshotRequest& request, FileListMemory& memory);
 
-// Returns the greatest number of `listed` files that one retained snapshot has. Reads each manifest at most once.
+// Returns the greatest number of `listed` files that one snapshot of the newest metadata file has. Reads each manifest
+// at most once.
 size_t count_coexisting_iceberg_files(const InputStorage& storage, const std::string& uri, const ListedFiles& listed,
                                       FileListMemory& memory);
 

@@ -14,6 +14,7 @@
 #include "input/cells/uuid_text.h"
 #include "input/cells/value_text.h"
 #include "input/parquet/parquet_schema.h"
+#include "input/tables/decimal_value.h"
 
 namespace exactsplit {
 namespace {
@@ -80,8 +81,8 @@ std::optional<TableValue> convert_default_text(const std::string& text, const Ic
   if (type.value_type == ValueType::kFloat) return parse_number(text);  // JSON has no NaN and no infinity.
   if (is_decimal(type)) {
     static const std::regex pattern(R"(-?(0|[1-9]\d*)(\.\d+)?)");
-    if (text.size() > kMaxDecimalTextSize || !std::regex_match(text, pattern)) return std::nullopt;
-    return format_decimal_text(text);
+    if (text.size() > kMaxDecimalTextSize) return std::nullopt;
+    return std::regex_match(text, pattern) ? format_decimal_text(text) : parse_decimal(text, type.scale);
   }
   if (type.value_type == ValueType::kTimeMicros) {
     return convert_time(parse_timestamp("1970-01-01T" + text), ValueType::kLocalTimestampMicros);
@@ -121,18 +122,14 @@ IcebergType parse_iceberg_type(const json& type) {
   return {.value_type = scale == 0 ? ValueType::kWholeDecimal : ValueType::kDecimal, .scale = scale};
 }
 
-TableValue convert_default_value(const json& value, const IcebergType& type) {
-  if (value.is_null() || type.value_type == ValueType::kUnsupported) return {};
+std::optional<TableValue> convert_default_value(const json& value, const IcebergType& type) {
+  if (value.is_null() || type.value_type == ValueType::kUnsupported) return TableValue();
   if (value.is_boolean() && type.value_type == ValueType::kBoolean) return value.get<bool>();
   if (value.is_number_integer() && type.value_type == ValueType::kSigned) return value.get<int64_t>();
   if (value.is_number() && type.value_type == ValueType::kFloat) {
     return type.encoding == Encoding::kFloat32 ? double{value.get<float>()} : value.get<double>();
   }
-  if (value.is_string()) {
-    if (std::optional<TableValue> converted = convert_default_text(value.get<std::string>(), type)) return *converted;
-  }
-  throw_refused("initial-default={} is no value of the column's type",
-                value.is_primitive() ? value.dump() : value.type_name());
+  return value.is_string() ? convert_default_text(value.get<std::string>(), type) : std::nullopt;
 }
 
 TableValue convert_partition_value(const AvroValue& value, std::string_view avro_logical_type,

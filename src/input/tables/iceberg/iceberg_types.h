@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string_view>
 
 #include "input/inventory/table_schema.h"
@@ -22,8 +23,8 @@ struct IcebergType {
 // A nested or unknown type becomes kUnsupported, all of whose values convert to null.
 IcebergType parse_iceberg_type(const nlohmann::json& type);
 
-// Converts a field's initial-default.
-TableValue convert_default_value(const nlohmann::json& value, const IcebergType& type);
+// Converts a field's initial-default. Returns nothing if it is no value of `type`.
+std::optional<TableValue> convert_default_value(const nlohmann::json& value, const IcebergType& type);
 
 // Converts an identity partition's value, which may have been written before a promotion to `type`.
 TableValue convert_partition_value(const AvroValue& value, std::string_view avro_logical_type, const IcebergType& type);

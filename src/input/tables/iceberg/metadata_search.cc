@@ -5,6 +5,7 @@
 #include <chrono>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <thread>
 
 #include "common/canonical_json.h"
@@ -18,6 +19,7 @@
 namespace exactsplit {
 namespace {
 
+constexpr std::string_view kHintName = "version-hint.text";
 constexpr ByteView kGzipMagicNumber = "\x1F\x8B";
 constexpr uint64_t kMemoryPerJsonByte = 10;
 // Some writers create a metadata file under its final name, and then fill it.
@@ -34,7 +36,8 @@ struct MetadataVersion {
   auto operator<=>(const MetadataVersion&) const = default;
 };
 
-using NamesByVersion = std::multimap<MetadataVersion, std::string>;
+using FilesByVersion = std::multimap<MetadataVersion, DirectoryEntry>;
+using MetadataFile = FilesByVersion::value_type;
 
 // Returns the part before ".metadata.json", ".gz.metadata.json" or ".metadata.json.gz".
 std::string_view get_stem(std::string_view name) {
@@ -73,49 +76,128 @@ std::optional<IcebergMetadata> read_metadata_file(const InputStorage& storage, c
   return IcebergMetadata(uri, text);
 }
 
+bool has_snapshot(const IcebergMetadata& metadata, int64_t id) {
+  return std::ranges::count(metadata.list_snapshot_ids(), id) > 0;
+}
+
 class MetadataSearch {
  public:
-  // The hint is read first, so that the listing has its file.
-  MetadataSearch(const InputStorage& storage, const std::string& table_uri)
+  MetadataSearch(const InputStorage& storage, const std::string& table_uri, FileListMemory& memory)
       : storage_(storage),
         table_uri_(table_uri),
-        directory_(resolve_table_uri(table_uri, "metadata")),
-        hint_(read_table_file(storage, directory_ + "/version-hint.text").value_or("")) {
+        directory_(get_commit_directory(table_uri, TableFormat::kIceberg)),
+        memory_(memory) {
+    // An access policy may deny the request for an absent object.
+    if (list_files()) hint_ = read_table_file(storage, resolve_table_uri(directory_, kHintName)).value_or("");
     hint_.erase(hint_.find_last_not_of(" \t\r\n") + 1);
-    for (const DirectoryEntry& entry : list_table_directory(storage, directory_)) {
-      if (entry.name.starts_with('.') || !is_iceberg_metadata_file(entry.name)) continue;
-      names_.emplace(parse_version(get_stem(entry.name)), entry.name);
-      last_write_time_ = std::max(last_write_time_, Time(std::chrono::milliseconds(entry.modification_time_ms)));
-    }
-    if (names_.empty()) throw_invalid_table(table_uri_, "it has no metadata file");
+    if (!hint_.empty()) list_files();  // The hint may name a later commit.
+    if (files_.empty()) throw_invalid_table(table_uri_, "it has no metadata file");
   }
 
   [[nodiscard]] bool may_have_active_writer() const {
     return std::chrono::abs(std::chrono::system_clock::now() - last_write_time_) < std::chrono::minutes(1);
   }
 
-  [[nodiscard]] IcebergMetadata read_current_file(FileListMemory& memory) const {
-    const std::string& name = select_name();
-    std::optional<IcebergMetadata> current = read_metadata_file(storage_, directory_ + '/' + name, memory);
-    if (!current) throw_unavailable("cannot read table {}: {} was removed", quote_text(table_uri_), quote_text(name));
-    // A file that is alone in its version and has a successor is part of a history. Any other may end a later one: of
-    // a table that was created again in this directory, for example.
-    for (const auto& [version, other_name] : names_) {
-      const bool has_successor = version.number && names_.contains(version.get_successor());
-      if (other_name == name || current->get_previous_names().contains(other_name) ||
-          (has_successor && names_.count(version) == 1)) {
-        continue;
-      }
-      if (!version.number && !hint_.empty()) continue;  // A copy that no writer made.
-      const std::optional<IcebergMetadata> other =
-          read_metadata_file(storage_, directory_ + '/' + other_name, memory, current->get_json_size());
-      if (other && other->get_update_time_ms() > current->get_update_time_ms()) throw_ambiguous(name, other_name);
+  // Any other catalog than Hadoop's writes a file before it commits, and may continue the table in another directory.
+  [[nodiscard]] bool shows_current_file() const { return files_.rbegin()->first.is_hadoop || !hint_.empty(); }
+
+  // The likeliest current file. A dropped table may have left higher versions, and a copy has arbitrary times.
+  [[nodiscard]] std::string find_newest_uri() const {
+    const IcebergMetadata metadata = read_listed_file(files_.rbegin()->second.name);
+    std::pair newest(metadata.get_update_time_ms(), metadata.get_uri());
+    for (const std::string& name : list_other_history_ends(*files_.rbegin(), metadata)) {
+      if (const std::optional<IcebergMetadata> other = read_other_file(name, metadata))
+        newest = std::max(newest, {other->get_update_time_ms(), other->get_uri()});
     }
-    return *std::move(current);
+    return newest.second;
+  }
+
+  // Ids are random, so each file that has the id gives the same files. If none does, it returns the likeliest one.
+  [[nodiscard]] IcebergMetadata read_file_with_snapshot(const SnapshotSelector& selector, int64_t id) const {
+    // A failed commit may have given a schema's id to another schema.
+    const MetadataFile& file = select_file(/*accepts_twin=*/!selector.schema_id);
+    IcebergMetadata metadata = read_listed_file(file.second.name);
+    if (has_snapshot(metadata, id)) return metadata;
+    for (const std::string& name : list_other_history_ends(file, metadata)) {
+      std::optional<IcebergMetadata> other = read_other_file(name, metadata);
+      if (other && has_snapshot(*other, id)) return *std::move(other);
+    }
+    return metadata;
+  }
+
+  [[nodiscard]] IcebergMetadata read_current_file(const std::optional<TableCommit>& last_commit) const {
+    const MetadataFile& file = select_file(/*accepts_twin=*/false);
+    std::optional<IcebergMetadata> current = read_listed_file(file.second.name);
+    for (const std::string& name : list_other_history_ends(file, *current)) {
+      const std::optional<IcebergMetadata> other = read_other_file(name, *current);
+      if (other && other->get_update_time_ms() > current->get_update_time_ms()) throw_ambiguous(file.second.name, name);
+    }
+    if (!last_commit || !is_later_than_submission(file, *current, *last_commit)) return *std::move(current);
+    current.reset();
+    return read_listed_file(last_commit->name);
   }
 
  private:
   using Time = std::chrono::sys_time<std::chrono::milliseconds>;
+
+  // Returns whether the directory has a hint.
+  bool list_files() {
+    files_.clear();
+    bool has_hint = false;
+    for (const DirectoryEntry& entry : list_table_directory(storage_, directory_)) {
+      has_hint = has_hint || entry.name == kHintName;
+      if (entry.name.starts_with('.') || !is_iceberg_metadata_file(entry.name)) continue;
+      files_.emplace(parse_version(get_stem(entry.name)), entry);
+      last_write_time_ = std::max(last_write_time_, Time(std::chrono::milliseconds(entry.modification_time_ms)));
+    }
+    return has_hint;
+  }
+
+  [[nodiscard]] IcebergMetadata read_listed_file(const std::string& name) const {
+    if (std::optional<IcebergMetadata> metadata = read_metadata_file(storage_, directory_ + '/' + name, memory_))
+      return *std::move(metadata);
+    throw_unavailable("cannot read table {}: {} was removed", quote_text(table_uri_), quote_text(name));
+  }
+
+  [[nodiscard]] std::optional<IcebergMetadata> read_other_file(const std::string& name,
+                                                               const IcebergMetadata& held_metadata) const {
+    return read_metadata_file(storage_, directory_ + '/' + name, memory_, held_metadata.get_json_size());
+  }
+
+  // Returns the files that may end another history than that of `file`: of a table that was created again in this
+  // directory, for example. One that is alone in its version, and older than the next version, continues in that.
+  [[nodiscard]] std::vector<std::string> list_other_history_ends(const MetadataFile& file,
+                                                                 const IcebergMetadata& metadata) const {
+    std::vector<std::string> names;
+    for (const auto& [version, other] : std::views::reverse(files_)) {
+      const auto successor = version.number ? files_.find(version.get_successor()) : files_.end();
+      const bool is_continued = successor != files_.end() && files_.count(version) == 1 &&
+                                other.modification_time_ms <= successor->second.modification_time_ms;
+      const bool is_copy = !version.number && !hint_.empty();  // No writer made it.
+      if (other.name != file.second.name && !metadata.get_previous_names().contains(other.name) && !is_continued &&
+          !is_copy)
+        names.push_back(other.name);
+    }
+    return names;
+  }
+
+  // Returns whether `last_commit` precedes the current `file`. Throws if neither is known to have been current at the
+  // submission.
+  [[nodiscard]] bool is_later_than_submission(const MetadataFile& file, const IcebergMetadata& metadata,
+                                              const TableCommit& last_commit) const {
+    const auto entries = std::views::values(files_);
+    const auto entry = std::ranges::find(entries, last_commit.name, &DirectoryEntry::name);
+    const bool is_unique = has_unique_commit_name(last_commit.name);
+    if (entry == entries.end() || (!is_unique && (*entry).modification_time_ms != last_commit.modification_time_ms))
+      throw_replaced_commit(table_uri_, last_commit);
+    if (file.second.name == last_commit.name) return false;
+    if (metadata.get_previous_names().contains(last_commit.name) ||
+        (file.first.is_hadoop && !is_unique && is_later_commit(file.second.name, last_commit.name)))
+      return true;
+    if (file.second.modification_time_ms > last_commit.modification_time_ms)
+      throw_ambiguous(file.second.name, last_commit.name);
+    return false;
+  }
 
   [[noreturn]] void throw_ambiguous(const std::string& name, const std::string& other_name) const {
     throw_invalid_table(table_uri_, fmt::format("its current metadata file could be {} or {}; put the file that the "
@@ -124,53 +206,60 @@ class MetadataSearch {
   }
 
   // A hint is a version, a file name or its stem.
-  [[nodiscard]] NamesByVersion::const_iterator find_hinted_name() const {
-    if (hint_.empty()) return names_.end();
+  [[nodiscard]] FilesByVersion::const_iterator find_hinted_file() const {
+    if (hint_.empty()) return files_.end();
     const std::string_view stem = get_stem(std::string_view(hint_).substr(hint_.rfind('/') + 1));
-    const auto entry =
-        std::ranges::find(names_, stem, [](const auto& candidate) { return get_stem(candidate.second); });
-    if (entry != names_.end()) return entry;
+    const auto entry = std::ranges::find(files_, stem, [](const auto& file) { return get_stem(file.second.name); });
+    if (entry != files_.end()) return entry;
     const MetadataVersion version = parse_version(fmt::format("v{}", stem));
-    return version.number ? names_.find(version) : names_.end();
+    return version.number ? files_.find(version) : files_.end();
   }
 
-  [[nodiscard]] const std::string& select_name() const {
-    const auto hinted = find_hinted_name();
-    if (hinted != names_.end() && !hinted->first.is_hadoop) return hinted->second;
-    MetadataVersion version = hinted == names_.end() ? names_.rbegin()->first : hinted->first;
-    if (hinted == names_.end() && !hint_.empty() && parse_version(hint_).number != version.number) {
+  // Without a hint, it returns the highest version.
+  [[nodiscard]] const MetadataFile& select_file(bool accepts_twin) const {
+    const auto hinted = find_hinted_file();
+    if (hinted != files_.end() && !hinted->first.is_hadoop) return *hinted;
+    MetadataVersion version = hinted == files_.end() ? files_.rbegin()->first : hinted->first;
+    if (hinted == files_.end() && !hint_.empty() && parse_version(hint_).number != version.number) {
       throw_invalid_table(table_uri_, fmt::format("version-hint.text has {}, which names no metadata file; put the "
                                                   "current metadata file in input.paths",
                                                   quote_excerpt(hint_)));
     }
     // The hint is written after the commit.
-    while (version.is_hadoop && names_.contains(version.get_successor())) version = version.get_successor();
-    const auto [first, end] = names_.equal_range(version);
-    if (const auto second = std::next(first); second != end) throw_ambiguous(first->second, second->second);
-    return first->second;
+    while (version.is_hadoop && files_.contains(version.get_successor())) version = version.get_successor();
+    const auto [first, end] = files_.equal_range(version);
+    if (const auto second = std::next(first); second != end && !accepts_twin)
+      throw_ambiguous(first->second.name, second->second.name);
+    return *first;
   }
 
   const InputStorage& storage_;
   std::string table_uri_;
   std::string directory_;
+  FileListMemory& memory_;
   std::string hint_;
-  NamesByVersion names_;
+  FilesByVersion files_;
   Time last_write_time_;
 };
 
 }  // namespace
 
-IcebergMetadata read_iceberg_metadata(const InputStorage& storage, const std::string& uri, FileListMemory& memory) {
+IcebergMetadata read_iceberg_metadata(const InputStorage& storage, const std::string& uri,
+                                      const SnapshotRequest& request, FileListMemory& memory) {
   if (is_iceberg_metadata_file(uri)) {
     if (std::optional<IcebergMetadata> metadata = read_metadata_file(storage, uri, memory)) return *std::move(metadata);
-    throw_invalid_table(uri,
-                        "the metadata file does not exist; use the table's directory or its current metadata file");
+    throw_invalid_table(uri, "the metadata file does not exist; put the table's current one in input.paths");
   }
   const auto deadline = std::chrono::steady_clock::now() + kWriteTimeout;
+  std::string newest_uri;
   for (auto interval = kWritePollInterval;; interval *= 2) {
-    const MetadataSearch search(storage, uri);
+    const MetadataSearch search(storage, uri, memory);
     try {
-      return search.read_current_file(memory);
+      if (request.selector.id) return search.read_file_with_snapshot(request.selector, *request.selector.id);
+      if (search.shows_current_file() || request.accepts_newest_metadata)
+        return search.read_current_file(request.last_commit);
+      newest_uri = search.find_newest_uri();
+      break;
     } catch (const FileListBusyError&) {
       throw;
     } catch (const Error& error) {
@@ -179,6 +268,10 @@ IcebergMetadata read_iceberg_metadata(const InputStorage& storage, const std::st
     }
     std::this_thread::sleep_for(interval);
   }
+  throw_invalid_table(uri, fmt::format("only its catalog knows which metadata file is current, because a failed commit "
+                                       "or a dropped table also leaves one; put the file that the catalog names in "
+                                       "input.paths, or set input.snapshot.id; the newest one here is {}",
+                                       quote_text(newest_uri)));
 }
 
 }  // namespace exactsplit

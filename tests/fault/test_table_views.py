@@ -1,0 +1,100 @@
+"""A job reads its table as it was at the submission, whatever the workers have and whenever it starts."""
+
+import json
+import shutil
+import subprocess
+import threading
+import time
+
+import deltalake
+import pyarrow.fs
+import pytest
+from deployment import Deployment
+from s3_servers import ACCESS_KEY, BUCKET, ThrottlingProxy, run_minio, run_server
+from support.jobs import create_job, create_table, write_job
+from support.program import PROGRAM, UNSHARE, read_line
+from test_path_viewer import CLOCK_TICK_SECONDS, create_mount_launcher, read_refusal
+from test_worker_views import wait_for_detail
+
+
+def append_rows(directory, seed):
+    deltalake.write_deltalake(directory, create_table(seed=seed), mode="append")
+
+
+def create_stale_copy(directory):
+    """Returns a table with two commits, and its copy with one."""
+    append_rows(directory / "current", 0)
+    shutil.copytree(directory / "current", directory / "stale")
+    append_rows(directory / "current", 1)
+    time.sleep(CLOCK_TICK_SECONDS)
+    return directory / "current", directory / "stale"
+
+
+def test_stale_copy_of_the_viewer_is_refused_if_a_worker_has_a_later_commit(tmp_path):
+    current, stale = create_stale_copy(tmp_path)
+    with Deployment(tmp_path) as deployment:
+        deployment.start_worker(launcher=create_mount_launcher(current, stale))
+        message = read_refusal(deployment.start_worker(), create_job(input={"paths": [str(stale)]}))
+    assert "has the later commit" in message and f"{1:020}.json" in message
+
+
+def test_stale_copy_with_the_same_inode_is_not_read(tmp_path):
+    current, stale = create_stale_copy(tmp_path)
+    (mount_point := tmp_path / "mount").mkdir()
+    job_path = write_job(tmp_path, create_job(input={"paths": [str(mount_point / "table")]}))
+    # Each tmpfs numbers its inodes from the start, as a cloned disk does.
+    script = 'mount -t tmpfs tmpfs "$2"; cp -r "$1" "$2/table"; shift 2; exec "$@"'
+    launcher = [*UNSHARE, "--mount", "sh", "-ec", script, "sh"]
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker(launcher=[*launcher, stale, mount_point])
+        token = subprocess.check_output([*launcher, current, mount_point, PROGRAM, "listing", job_path], text=True)
+        status = worker.request_document(f"/v1/jobs?listing={token.strip()}", {"job": json.loads(job_path.read_text())})
+        wait_for_detail(worker, f"/v1/jobs/{status['id']}", "no reachable worker has the one that")
+
+
+@pytest.mark.parametrize("change", ["commit", "recreation"])
+def test_change_after_the_listing_does_not_count(tmp_path, change):
+    append_rows(table := tmp_path / "table", 0)
+    job = create_job(input={"paths": [str(table)]})
+    token = read_line("listing", write_job(tmp_path, job))
+    if change == "recreation":
+        shutil.rmtree(table)
+    append_rows(table, 1)
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        job_id = worker.request_document(f"/v1/jobs?listing={token}", {"job": job})["id"]
+        status = worker.wait_for_outcome(f"/v1/jobs/{job_id}")
+    if change == "commit":
+        assert status["details"]["row_count"] == 1200
+    else:
+        assert status["state"] == "refused" and "submit the job again" in status["error"]
+
+
+@pytest.mark.parametrize("fault", ["slow_start", "outage"])
+def test_commit_on_s3_after_the_acknowledgment_does_not_count(tmp_path, fault):
+    current, stale = create_stale_copy(tmp_path)
+    job = create_job(input={"paths": [f"s3://{BUCKET}/loans"]})
+    with run_minio(tmp_path / "minio") as variables:
+        url = variables["AWS_ENDPOINT_URL"]
+        files = pyarrow.fs.S3FileSystem(
+            access_key=ACCESS_KEY, secret_key=ACCESS_KEY, region="us-east-1", endpoint_override=url
+        )
+        pyarrow.fs.copy_files(stale, f"{BUCKET}/loans", destination_filesystem=files)
+        proxy = ThrottlingProxy(url, rate=0 if fault == "outage" else 1e9)
+        has_committed = threading.Event()
+        with run_server(proxy) as variables, Deployment(tmp_path, variables=variables) as deployment:
+            worker = deployment.start_worker()
+            # The job's record is stored after the submission's requests, and before those of the job.
+            proxy.delay_request = lambda _: any(deployment.store.glob("records/*")) and has_committed.wait(60)
+            job_path = worker.submit_job(job)
+            for path in sorted(current.rglob("*.*"), key=lambda path: path.suffix == ".json"):
+                if not (stale / (name := path.relative_to(current))).exists():
+                    pyarrow.fs.copy_files(path, f"{BUCKET}/loans/{name}", destination_filesystem=files)
+            proxy.rate = 1e9
+            has_committed.set()
+            status = worker.wait_for_outcome(job_path)
+            assert json.loads(worker.run_job(job))["row_count"] == 2400
+    if fault == "outage":
+        assert status["state"] == "refused" and "submit the job again" in status["error"]
+    else:
+        assert status["details"]["row_count"] == 1200

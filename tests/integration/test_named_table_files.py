@@ -1,0 +1,77 @@
+"""A table's files get the same guards under every scheme, also if a job names them one by one."""
+
+import json
+import os
+
+import pyarrow.fs
+import pyarrow.parquet
+import pytest
+from delta_logs import TYPE_NAMES, DeltaLog, create_metadata, create_protocol
+from s3_servers import ACCESS_KEY, BUCKET, run_minio
+from support.jobs import create_job, create_table
+from support.program import run_command
+
+UUID = "3f1c2a9e-5b7d-4e60-9a1b-0c2d3e4f5a6b"
+
+
+@pytest.fixture(scope="module")
+def s3_variables(tmp_path_factory):
+    with run_minio(tmp_path_factory.mktemp("minio")) as variables:
+        yield variables
+
+
+@pytest.fixture(params=["path", "local", "s3"])
+def pin_files(request, tmp_path, s3_variables):
+    """Runs `inventory` on files below `tmp_path / "data"`, each with 1,200 rows, and returns its standard error."""
+    directory = tmp_path / "data"
+    prefix = f"{BUCKET}/{tmp_path.name}"
+
+    def run_inventory(names, exit_code):
+        if request.param == "s3":
+            url = s3_variables["AWS_ENDPOINT_URL"]
+            files = pyarrow.fs.S3FileSystem(
+                access_key=ACCESS_KEY, secret_key=ACCESS_KEY, region="us-east-1", endpoint_override=url
+            )
+            pyarrow.fs.copy_files(directory, prefix, destination_filesystem=files)
+        root = {"path": f"{directory}/", "local": "local://", "s3": f"s3://{prefix}/"}[request.param]
+        job = create_job(input={"paths": [root + name for name in names], "expected_row_count": 1200 * len(names)})
+        (tmp_path / "job.json").write_text(json.dumps(job))
+        arguments = ["inventory", tmp_path / "job.json", "--data-directory", directory]
+        return run_command(*arguments, exit_code=exit_code, env=os.environ | s3_variables).stderr
+
+    return run_inventory
+
+
+def test_delta_files_are_refused_once_their_table_changes_their_rows(pin_files, tmp_path):
+    log = DeltaLog(tmp_path / "data/table")
+    first, second = (log.write_file(f"{seed}.parquet", create_table(seed=seed)) for seed in range(2))
+    log.commit_actions(create_protocol(), create_metadata(TYPE_NAMES), first)
+    pin_files(["table/0.parquet"], exit_code=0)
+    log.commit_actions({"remove": first["add"]}, second)
+    assert "no retained snapshot" in pin_files(["table/0.parquet", "table/1.parquet"], exit_code=2)
+    renamed = create_metadata({"z": "float"}, (), "name", {"z": "x"})
+    log.commit_actions(create_protocol("deletionVectors", "columnMapping"), renamed)
+    assert 'reads its column "x" as "z"' in pin_files(["table/1.parquet"], exit_code=2)
+    log.commit_actions(*log.delete_rows(second, range(100)))
+    assert "has deleted 100 of its rows" in pin_files(["table/1.parquet"], exit_code=2)
+
+
+@pytest.mark.parametrize(
+    ("name", "marker", "table_format"),
+    [
+        ("2026/01/0.parquet", ".hoodie/hoodie.properties", "Hudi"),
+        ("day=1/0.parquet", "_spark_metadata/0", "Spark streaming"),
+        (f"ducklake-{UUID}.parquet", None, "DuckLake"),
+        (f"bucket-0/data-{UUID}-0.parquet", None, "Paimon"),
+        ("base_0000001/000000_0", None, "Hive ACID"),
+    ],
+)
+def test_files_of_unreadable_tables_are_refused(pin_files, tmp_path, name, marker, table_format):
+    for path in (tmp_path / "data/table" / name, tmp_path / "data/other/0.parquet"):
+        path.parent.mkdir(parents=True)
+        pyarrow.parquet.write_table(create_table(), path)
+    if marker:
+        (tmp_path / "data/table" / marker).parent.mkdir()
+        (tmp_path / "data/table" / marker).write_text("1")
+    assert f"is a {table_format} table" in pin_files([f"table/{name}"], exit_code=2)
+    pin_files(["other/0.parquet"], exit_code=0)
