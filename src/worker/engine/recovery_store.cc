@@ -20,7 +20,15 @@ std::string append_number(const std::string& prefix, uint64_t number) {
   return fmt::format("{}{:010}", prefix, number);
 }
 
-// Returns nothing for a corrupt or unreadable object too: all recovery state can be recomputed.
+// The decisions determine the next step with its guess, features, nodes and tiles.
+std::string identify_next_step(const DecisionLog& decisions) {
+  uint64_t checksum = 0;
+  for (const auto& decision : decisions) checksum = compute_checksum(*decision, checksum);
+  return fmt::format("{:010}-{:016x}-", decisions.size(), checksum);
+}
+
+}  // namespace
+
 std::optional<Bytes> read_intact_object(Store& store, const std::string& key) {
   try {
     return read_unless_defective(store, [&] { return store.get_without_barrier(key); });
@@ -30,15 +38,6 @@ std::optional<Bytes> read_intact_object(Store& store, const std::string& key) {
     return std::nullopt;
   }
 }
-
-// The decisions determine the next step with its guess, features, nodes and tiles.
-std::string identify_next_step(const DecisionLog& decisions) {
-  uint64_t checksum = 0;
-  for (const auto& decision : decisions) checksum = compute_checksum(*decision, checksum);
-  return fmt::format("{:010}-{:016x}-", decisions.size(), checksum);
-}
-
-}  // namespace
 
 RecoveryStore::RecoveryStore(Store& store, const std::string& job_id, uint64_t record_checksum)
     : store_(store), job_id_(job_id), prefix_(get_job_prefix(job_id)), record_checksum_(record_checksum) {}

@@ -8,6 +8,9 @@
 
 namespace exactsplit {
 
+// Returns nothing for a corrupt or unreadable object too: all recovery state can be recomputed.
+std::optional<Bytes> read_intact_object(Store& store, const std::string& key);
+
 // Returns text that is equal for two plans if the decisions of one apply to the other.
 std::string format_lineage(const Plan& plan);
 
