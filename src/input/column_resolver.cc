@@ -33,6 +33,7 @@ ColumnRules ColumnResolver::resolve_rules(const std::string& name) const {
 CellRules ColumnResolver::resolve_cell_rules(const std::string& name) const {
   CellRules rules = create_cell_rules(settings_, name);
   rules.keeps_decimal_digits = reader_rules::kDecimalDigits.applies_to(input_.reader_version);
+  rules.reads_exported_dates = reader_rules::kExportedDates.applies_to(input_.reader_version);
   rules.checks_missing_spellings =
       reader_rules::kMissingSpellings.applies_to(input_.reader_version) && rules.type.kind == TypeKind::kUndeclared;
   if (rules.checks_missing_spellings) rules.number_format = &input_.number_format;

@@ -26,6 +26,7 @@ struct CellRules {
   bool normalizes_categories = false;
   bool keeps_decimal_digits = false;            // Whether a Parquet decimal becomes text as in format_decimal_text.
   bool checks_missing_spellings = false;        // Whether a category with an ambiguous number is refused.
+  bool reads_exported_dates = false;            // Whether reader_rules::kExportedDates applies.
   const NumberFormat* number_format = nullptr;  // If set, a category in this format is missing by its value.
   std::span<const std::string> missing_texts;   // Normalized, in byte order.
   // The float64 of each of missing_texts that spells a number, and its nearest float32 if finite. Strictly ascending.

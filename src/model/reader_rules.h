@@ -120,6 +120,18 @@ inline constexpr ReaderRule kEarlierNameMapping{6};
 inline constexpr ReaderRule kRecordedCommitTimes{6};
 // A directory with Iceberg's data files is refused without its metadata, and so are named files of unreadable tables.
 inline constexpr ReaderRule kTableFileChecks{6};
+// A filter's string such as "-inf" is a number.
+inline constexpr ReaderRule kInfiniteOperands{6};
+// A key that a partition directory supplies is copied as spelled.
+inline constexpr ReaderRule kKeySpellings{6};
+// A data file whose name begins with ".", or with "_" and has no extension, is refused instead of skipped.
+inline constexpr ReaderRule kHiddenDataFiles{6};
+// A CSV file that shows signs of a truncation is refused, unless the job states its row count.
+inline constexpr ReaderRule kTruncatedCsv{6};
+// A dash beside a number symbol, such as "$-", is 0 in a numeric CSV column.
+inline constexpr ReaderRule kAccountingZero{6};
+// A declared date may be a null token or have a space before its zone, and is refused if it has two readings.
+inline constexpr ReaderRule kExportedDates{6};
 
 }  // namespace reader_rules
 }  // namespace exactsplit

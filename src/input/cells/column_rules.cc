@@ -19,13 +19,13 @@ void write_conditions(std::span<const FilterCondition> conditions, ByteWriter& w
 
 void write_cell_rules(const CellRules& rules, ByteWriter& writer) {
   // The last two follow from missing_texts.
-  const auto& [type, normalizes_categories, keeps_decimal_digits, checks_missing_spellings, number_format,
-               missing_texts, missing_numbers, non_numeric_missing_texts] = rules;
+  const auto& [type, normalizes_categories, keeps_decimal_digits, checks_missing_spellings, reads_exported_dates,
+               number_format, missing_texts, missing_numbers, non_numeric_missing_texts] = rules;
   const auto& [kind, date_format, is_added_to_policy] = type;
   writer.write_varint(static_cast<uint64_t>(kind));
   writer.write_string(date_format);
   for (const bool flag : {is_added_to_policy, normalizes_categories, keeps_decimal_digits, checks_missing_spellings,
-                          number_format != nullptr})
+                          reads_exported_dates, number_format != nullptr})
     writer.write_fixed(flag);
   if (number_format != nullptr) write_number_format(*number_format, writer);
   write_texts(missing_texts, writer);

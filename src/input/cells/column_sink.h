@@ -48,6 +48,9 @@ class ColumnSink {
   // decimals of the scale 0 must not be rounded.
   [[nodiscard]] virtual bool needs_stored_integers() const { return false; }
 
+  // Returns whether a partition directory's value must be appended as spelled, whatever the other directories are.
+  [[nodiscard]] virtual bool needs_directory_spelling() const { return false; }
+
   // Returns whether a decimal that float64 may round must be appended as the text of format_decimal_text.
   [[nodiscard]] virtual bool needs_decimal_texts() const { return false; }
 

@@ -42,6 +42,13 @@ struct CsvLayout {
   bool operator==(const CsvLayout&) const = default;
 };
 
+// What the last byte of a CSV file shows about its completeness.
+enum class CsvEnding : uint8_t {
+  kUnknown,  // Also for a file that a closing quote, a footer or the end of a compressed stream shows to be complete.
+  kLineEnd,
+  kInsideField,
+};
+
 // One pinned file of an inventory.
 struct InputFile {
   std::string uri;      // An absolute path, or an s3://, local:// or synthetic:// URI.
@@ -55,6 +62,7 @@ struct InputFile {
   DeletedRows deleted_rows;               // Only in a table.
   // True only if the file has partition directories, and stores none of their columns.
   bool lacks_partition_columns = false;
+  CsvEnding csv_ending = CsvEnding::kUnknown;  // Not part of the JSON, and kUnknown in an inventory.
 
   bool operator==(const InputFile&) const = default;
 };
