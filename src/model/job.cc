@@ -170,6 +170,7 @@ Job parse_job(const nlohmann::json& document) {
       for (FilterCondition& alternative : condition.alternatives) alternative.integer.reset();
     }
   }
+  if (job.settings.sums) job.settings.sums->has_passed_checks = job.input.is_replay_before_release_07();
   job.columns = parse_columns(root, job.settings);
   if (const auto max_bins = root.find_member("max_bins")) {
     if (root.find_member("manifest")) max_bins->throw_invalid("excludes $.manifest, which already fixes the bins");
@@ -192,7 +193,10 @@ void check_grouped_literals(const nlohmann::json& document, const Job& job) {
 }
 
 nlohmann::json resolve_input_paths(nlohmann::json document, const std::filesystem::path& job_directory) {
-  std::vector<std::string> paths = parse_job(document).input.paths;
+  Job job = parse_job(document);
+  // Workers of an earlier release accept a job that needs no later format.
+  if (document.contains("format")) document["format"] = job.settings.format;
+  std::vector<std::string>& paths = job.input.paths;
   for (std::string& path : paths) {
     if (!is_uri(path)) path = std::filesystem::absolute(job_directory / path).string();
   }

@@ -44,6 +44,17 @@ std::optional<uint32_t> round_weight(double weight, double propensity) {
   return result > 0 ? std::optional<uint32_t>(*result) : std::nullopt;
 }
 
+bool is_weight_precise(double weight, double propensity) {
+  constexpr int kPercent = 100;
+  if (weight >= kMinPreciseWeight * propensity) return true;
+  const double estimate = kWeightScale * (weight / propensity);
+  const uint32_t rounded = round_weight(weight, propensity).value_or(0);
+  const double margin = estimate - kPercent * std::abs(rounded - estimate);
+  if (std::abs(margin) > 0x1p-30) return margin > 0;
+  const Rational quotient = kWeightScale * convert_to_decimal(weight) / convert_to_decimal(propensity);
+  return kPercent * abs(rounded - quotient) <= quotient;
+}
+
 std::optional<int64_t> AmountRounder::round_amount(double amount) const {
   return round_quotient(amount * scale_, kWeightedAmountLimit,
                         [&]() -> Rational { return convert_to_decimal(amount) / resolution_; });

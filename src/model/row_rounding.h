@@ -12,6 +12,11 @@ namespace exactsplit {
 // Returns round(256 * weight / propensity), or nothing unless the propensity is in (0, 1] and 1 <= w < kWeightLimit.
 std::optional<uint32_t> round_weight(double weight, double propensity);
 
+// Returns whether round_weight has a result within 1% of the quotient. It has one from this weight on, unless the
+// quotient is too large.
+inline constexpr double kMinPreciseWeight = 0.2;
+bool is_weight_precise(double weight, double propensity);
+
 class AmountRounder {
  public:
   explicit AmountRounder(const Rational& resolution)

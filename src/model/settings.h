@@ -147,6 +147,8 @@ struct SumSettings {
   Rational variance_prior = 0;  // The root's `a`. It is no key of a job: only the settings of a Stratum have it.
   // The job replays one of release 0.6.0, which passed that release's checks of weights and propensities.
   bool has_passed_checks = false;
+  // Histograms sum k instead of w. It is no key of a job: only the step that bounds cutoffs' fractions has it.
+  bool sums_sampling_weights = false;
 };
 
 enum class LimitKind { kShare, kCost, kRate };

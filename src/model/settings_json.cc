@@ -139,8 +139,10 @@ Settings parse_job_settings(const JsonField& job) {
     settings.filter = parse_filter(*field, settings);
   if (const auto field = job.find_member("missing_values")) read_missing_values(*field, settings);
   check_sum_settings(job, settings);
-  // A policy names the least format whose rules give it.
-  if (settings.format == 3) settings.format = 2;
+  // A policy names the least format whose rules give it, so that of any other job keeps the bytes of format 2.
+  const auto needs_weights = [&](const CutoffSettings& cutoff) { return settings.needs_sampling_weights(cutoff); };
+  if (settings.format == 3 && !settings.constraints && std::ranges::none_of(settings.cutoffs, needs_weights))
+    settings.format = 2;
   return settings;
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "common/range_set.h"
@@ -9,6 +11,19 @@
 #include "step/job_context.h"
 
 namespace exactsplit {
+
+// The cells of one numeric column in consecutive rows, or ones if the job lacks it.
+class OptionalNumberColumn {
+ public:
+  // `classes` are as in read_chunk_amounts. Throws as Dataset's reads do.
+  OptionalNumberColumn(const JobContext& context, const std::optional<std::string>& name, RowRange rows,
+                       std::span<const uint8_t> classes);
+
+  [[nodiscard]] double get_value(size_t offset) const { return values_.empty() ? 1 : values_[offset]; }
+
+ private:
+  std::vector<double> values_;
+};
 
 // The integers of consecutive rows, in input order. A filtered or invalid row has y = 0.
 struct ChunkAmounts {
@@ -18,10 +33,15 @@ struct ChunkAmounts {
 };
 
 // Reads and rounds the outcome, weight and propensity columns of `rows`. `classes` has an element for each, and marks
-// the filtered ones. Throws as Dataset's reads do. Thread-safe.
-ChunkAmounts read_chunk_amounts(const JobContext& context, RowRange rows, std::span<const uint8_t> classes);
+// the filtered ones. With `omits_propensities`, the weights are k instead of w. Throws as Dataset's reads do.
+// Thread-safe.
+ChunkAmounts read_chunk_amounts(const JobContext& context, RowRange rows, std::span<const uint8_t> classes,
+                                bool omits_propensities = false);
 
-// Throws kRefused, naming the first row and its cells. Requires invalid.row_count > 0.
+// Returns the remedy for weights that are too small or too large.
+std::string describe_weight_scaling(const Settings& settings);
+
+// Throws kRefused, naming the first row, its cells and their remedy. Requires invalid.row_count > 0.
 [[noreturn]] void throw_invalid_amounts(const JobContext& context, const InvalidAmounts& invalid);
 
 }  // namespace exactsplit

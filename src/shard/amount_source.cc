@@ -14,8 +14,11 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::string_view kAmountsType = "amounts";
 constexpr std::string_view kSummedRowsType = "summed_rows";
+
+std::string get_amounts_type(const BinSource& source) {
+  return source.get_context().job->settings.sums->sums_sampling_weights ? "sampled_amounts" : "amounts";
+}
 
 Bytes read_encoded_amounts(const BinSource& source, RowRange shard) {
   const JobContext& context = source.get_context();
@@ -28,7 +31,7 @@ Bytes read_encoded_amounts(const BinSource& source, RowRange shard) {
   for (const RowRange range : source.list_input_ranges(shard)) {
     read_in_chunks(context, settings.list_summed_columns(), range, [&](RowRange rows) {
       const auto chunk_classes = std::span(*classes).subspan(rows.begin - shard.begin, rows.size());
-      const ChunkAmounts chunk = read_chunk_amounts(context, rows, chunk_classes);
+      const ChunkAmounts chunk = read_chunk_amounts(context, rows, chunk_classes, settings.sums->sums_sampling_weights);
       if (chunk.invalid.row_count > 0) throw_invalid_amounts(context, chunk.invalid);
       const size_t offset = first_offset + (rows.begin - range.begin);
       if (settings.has_weights()) std::ranges::copy(chunk.weights, &weights[offset]);
@@ -67,13 +70,13 @@ RowAmounts get_row_amounts(const BinSource& source, RowRange shard) {
     return {encoded, encoded->capacity()};
   };
   return decode_row_amounts(source.get_context().cache->find_or_create_object<const Bytes>(
-                                source.get_state_key(kAmountsType, shard), read_amounts),
+                                source.get_state_key(get_amounts_type(source), shard), read_amounts),
                             source.count_rows(shard));
 }
 
 AmountSource::AmountSource(const BinSource& source) : source_(source) {
   if (!source.get_context().job->settings.sums) return;
-  encoded_amounts_.emplace(source, std::string(kAmountsType),
+  encoded_amounts_.emplace(source, get_amounts_type(source),
                            [&source](RowRange shard) { return read_encoded_amounts(source, shard); });
 }
 

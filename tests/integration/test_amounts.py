@@ -39,7 +39,9 @@ def test_amount_rounds_its_decimal_half_to_even_in_every_type(cluster, tmp_path,
     assert compute_root_sums(cluster, tmp_path / "csv", {"outcome": OUTCOME}, csv_tables=[table])[2] == expected
 
 
-@pytest.mark.parametrize(("weight", "expected"), [(3 / 512, 2), (5 / 512, 2), (0.002, 1), (65535.998, 2**24 - 1)])
+@pytest.mark.parametrize(
+    ("weight", "expected"), [(103 / 512, 52), (105 / 512, 52), (0.00391, 1), (65535.998, 2**24 - 1)]
+)
 def test_weight_rounds_half_to_even(cluster, tmp_path, weight, expected):
     table = pa.table({"profit": [-0.01], "weight": [weight]})
     sums = compute_root_sums(cluster, tmp_path, {"outcome": OUTCOME, "weight_column": "weight"}, tables=[table])
@@ -106,11 +108,12 @@ def test_setting_without_meaning_is_refused(tmp_path, members, path):
 @pytest.mark.parametrize("tree", [None, {"max_depth": 1}])
 @pytest.mark.parametrize(
     ("propensity_column", "expected_text"),
-    [("uniform", 'contradict the propensities in column "uniform"'), (None, 'depends on column "z"')],
+    [("share", 'contradict the propensities in column "share"'), (None, 'depends on column "z"')],
 )
 def test_wrong_or_absent_propensities_are_refused(cluster, tmp_path, tree, propensity_column, expected_text):
     # No amount is 0, so the rows with an amount cannot show the confounding.
-    table = create_logged_table(6000, uniform=np.full(6000, 1 / 3), profit=TABLE["profit"].to_numpy() + 1e4)
+    shares = TABLE["offer"].to_pandas().map(TABLE["offer"].to_pandas().value_counts(normalize=True))
+    table = create_logged_table(6000, share=shares, profit=TABLE["profit"].to_numpy() + 1e4)
     job = create_logged_job({"propensity_column": propensity_column}, tree=tree, features=["z", "channel"])
     job_path = write_job(tmp_path, job, [table])
     message = cluster.read_refusal(job_path)

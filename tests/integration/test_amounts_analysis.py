@@ -182,7 +182,8 @@ def test_mean_of_zero_amounts_has_a_wide_interval(policy_path, tmp_path):
     ("rows", "expected_text"),
     [
         (ROWS.assign(propensity=1 / 3), 'contradict the propensities in column "propensity"'),
-        (ROWS.assign(propensity=ROWS.propensity**0.7), 'still differ in column "z"'),
+        (ROWS.assign(propensity=ROWS.propensity**0.7), 'contradict the propensities in column "propensity"'),
+        (ROWS.assign(propensity=ROWS.offer.map(ROWS.offer.value_counts(normalize=True))), 'still differ in column "z"'),
         (ROWS.assign(contact=ROWS.offer == "a"), "pass --exclude COLUMN"),
         (ROWS.assign(propensity=ROWS.propensity.where(ROWS.index != 7, 0)), 'row_index=7, where "profit" is'),
         (ROWS[:60].query("x <= 0 or offer != 'a'"), 'rows of leaf 3 got its treatment "a"'),

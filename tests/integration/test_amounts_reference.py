@@ -60,7 +60,9 @@ def add_random_columns(random, table, kind):
     offers = table["offer"].to_numpy()
     shares = {offer: np.mean(offers == offer) for offer in set(offers)}
     propensities = np.round([shares[offer] for offer in offers], 3)
-    choices = select_value(random, [1], [0.5, 1, 20], [3 / 512, 5 / 512, 1.001], [1, 1, 1, 65535 * min(propensities)])
+    choices = select_value(
+        random, [1], [0.5, 1, 20], [103 / 512, 105 / 512, 1.001], [1, 1, 1, 65535 * min(propensities)]
+    )
     weights = random.choice(choices, row_count).astype(float)
     scale = 256 * (weights if has_weight else 1) / (propensities if has_propensity else 1)
     max_weight = np.max(scale) + 1 if has_weight or has_propensity else 1

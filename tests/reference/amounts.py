@@ -11,8 +11,7 @@ import numpy as np
 import pyarrow as pa
 from dataset import CellReader, Column, InputError
 from search import Document, Search
-
-WEIGHT_SCALE = 256
+from weights import WEIGHT_SCALE
 
 
 def has_sums(settings: Document) -> bool:
@@ -37,11 +36,19 @@ def read_amounts(reader: CellReader, tables: list[pa.Table], outcome: Document) 
     return [round(value / resolution) for value in read_decimals(reader, tables, outcome["column"])]
 
 
-def read_row_totals(reader: CellReader, tables: list[pa.Table], settings: Document, amounts: list[int]) -> np.ndarray:
+def read_factors(
+    reader: CellReader, tables: list[pa.Table], settings: Document
+) -> tuple[list[Fraction], list[Fraction]]:
+    """Return the weights and the propensities."""
+    weights = read_decimals(reader, tables, settings.get("weight_column"))
+    return weights, read_decimals(reader, tables, settings["treatment"].get("propensity_column"))
+
+
+def compute_row_totals(
+    settings: Document, amounts: list[int], weights: list[Fraction], propensities: list[Fraction]
+) -> np.ndarray:
     """Return the totals of each row by itself."""
     scale = WEIGHT_SCALE if has_weights(settings) else 1
-    weights = read_decimals(reader, tables, settings.get("weight_column"))
-    propensities = read_decimals(reader, tables, settings["treatment"].get("propensity_column"))
     totals = np.zeros((len(amounts), 7), object)
     for index, (y, weight, propensity) in enumerate(zip(amounts, weights, propensities, strict=True)):
         w = round(scale * weight / propensity) if 0 < propensity <= 1 else 0
@@ -62,6 +69,7 @@ def compute_mean(totals: np.ndarray) -> Fraction:
 @dataclass
 class SumSearch(Search):
     row_totals: np.ndarray
+    sampling_weights: np.ndarray  # Each row's k.
     variance_prior: Fraction = Fraction(0)
 
     def select_root(self, rows: np.ndarray) -> "SumSearch":
@@ -153,7 +161,7 @@ class SumSearch(Search):
             expected_count = max(row_count + 1, sum(row_counts) // 512)
             if "weight_column" not in self.settings:
                 remainder = 1 - sum(probabilities) + probabilities[treatment]
-                if row_count == 0 and 0 <= remainder < Fraction(1, 2**24):
+                if row_count == 0 and np.count_nonzero(row_counts) > 1 and 0 <= remainder < Fraction(1, 2**24):
                     continue
                 expected_count = max(expected_count, math.floor(remainder * sum(row_counts)))
             floors[treatment] = Fraction(max(weights) ** 2, expected_count)
@@ -169,7 +177,8 @@ class SumSearch(Search):
             if count_total_rows(totals):
                 variances = np.maximum(totals[:, 3], shares * totals[:, 2].sum() * root[:, 3] / root[:, 2])
                 variances = np.maximum(variances, self.list_variance_floors(totals))
-                variances += totals[:, :2].sum(1) ** 2 * has_weights(self.settings)
+                divisor = 100 if "propensity_column" in self.settings["treatment"] else WEIGHT_SCALE
+                variances += np.minimum(totals[:, :2].sum(1), totals[:, 2] // divisor) ** 2 * has_weights(self.settings)
                 d, h = totals[:, 2] / shares, shares**2 / variances
                 term = sum(h * d * d) - sum(h * d) ** 2 / sum(h)
                 excess += Fraction(math.floor(term * 2**16), 2**16) - 2 * (len(root) - 1) * self.design_effect
@@ -194,6 +203,14 @@ class SumSearch(Search):
             return Fraction(count_total_rows(totals))
         copy_count = len(totals) if "propensity_column" in self.settings["treatment"] else 1
         return Fraction(totals[:, 2].sum(), WEIGHT_SCALE * copy_count)
+
+    def list_fractions(self, column: Column, rows: np.ndarray, step: int) -> list[Fraction]:
+        if self.format_version < 3 or "weight_column" not in self.settings:
+            return super().list_fractions(column, rows, step)
+        sizes = np.zeros(column.missing_bin + 1, object)
+        np.add.at(sizes, column.bins[rows], self.sampling_weights[rows])
+        total_size = sum(sizes)
+        return [Fraction(size, total_size) for size in sizes[np.flatnonzero(sizes[:-1])][::step].cumsum()]
 
     def list_objective_values(
         self, cutoff: Document, selected: np.ndarray, total: np.ndarray

@@ -9,6 +9,7 @@ import numpy as np
 from amounts import SumSearch
 from canonical import format_number
 from dataset import Column, InputError
+from exact_search import ExactSearch
 from knapsack import Knapsack
 from search import Document
 from strata import Stratum
@@ -132,6 +133,10 @@ def compute_allocation(
     knapsack = Knapsack([[numbers for numbers, _ in leaf_options] for leaf_options in options], maximums)
     prices, starts = knapsack.solve_relaxation()
     assignment = knapsack.select_assignment(starts) if starts else None
+    is_optimal = False
+    if starts and strata[0].search.format_version >= 3:
+        exact_search = ExactSearch(knapsack, prices, assignment)
+        is_optimal, assignment = exact_search.prove_optimum(), exact_search.best
     if assignment is None:
         raise InputError("the constraints are infeasible")
     records = []
@@ -142,6 +147,7 @@ def compute_allocation(
             search.check_balance(settings["constraints"]["score"], np.array(record["counts"], total.dtype), total)
         records.append(leaf.stratum.expand_record(record))
     value, *excesses = knapsack.sum_options(assignment)
+    bound = value if is_optimal else prices[0]
     return {
         "leaves": records,
         "limits": [
@@ -151,6 +157,6 @@ def compute_allocation(
             for top, excess, price in zip(maximums, excesses, prices[1:], strict=True)
         ],
         "value": format_number(value),
-        "bound": format_number(prices[0]),
-        "gap": format_number(prices[0] - value),
+        "bound": format_number(bound),
+        "gap": format_number(bound - value),
     }

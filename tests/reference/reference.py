@@ -12,6 +12,7 @@ import amounts
 import budgets
 import dataset
 import numpy as np
+import weights
 from canonical import compute_digest, encode_json, format_number
 from checked_columns import check_columns
 from filters import filter_tables, normalize_condition
@@ -134,14 +135,22 @@ def describe_fingerprint(job: Document, search: Search, strata: list[Stratum]) -
     return {"data_fingerprint": fingerprint, "fingerprint_version": version}
 
 
+def needs_format_3(settings: Document) -> bool:
+    bounds = {(cutoff["min_selected_fraction"], cutoff["max_selected_fraction"]) for cutoff in settings["cutoffs"]}
+    is_sampled_log = "weight_column" in settings and "propensity_column" in settings["treatment"]
+    return "constraints" in settings or (is_sampled_log and bool(bounds - {("0", "1")}))
+
+
 def compute_policy(
     job: Document, job_directory: Path, manifest_paths: list[Path], exhaustive: bool, is_fingerprint: bool = False
 ) -> Document:
-    format_version = job.get("format", 2)
+    format_version = job.get("format", 3)
     settings = add_sum_settings(job, normalize_settings(job, format_version))
     label, treatment = settings.get("label") or settings["outcome"], settings["treatment"]
     if "constraints" in job:
         settings["constraints"] = budgets.normalize_constraints(job, settings, format_class)
+    if format_version == 3 and not needs_format_3(settings):
+        format_version = 2
     scores = [entry.get("score") for entry in [*settings["cutoffs"], settings.get("constraints", {})]]
     rate_name = budgets.get_rate_column(settings)
     names = sorted({*settings["features"], *scores, rate_name} - {None})
@@ -207,8 +216,13 @@ def compute_policy(
     search = Search(format_version, settings, columns, classes, payoffs, tolerance, design_effect)
     if amounts.has_sums(settings):
         # Its estimates are the rounded exact gains, so they need no tolerance.
-        row_totals = amounts.read_row_totals(reader, tables, settings, row_amounts)
-        search = amounts.SumSearch(format_version, settings, columns, classes, payoffs, 0, design_effect, row_totals)
+        factors = amounts.read_factors(reader, tables, settings)
+        row_totals = amounts.compute_row_totals(settings, row_amounts, *factors)
+        weights.check_rounding(*factors)
+        sampling_weights = np.array([round(weights.WEIGHT_SCALE * weight) for weight in factors[0]], object)
+        search = amounts.SumSearch(
+            format_version, settings, columns, classes, payoffs, 0, design_effect, row_totals, sampling_weights
+        )
 
     all_rows = np.arange(len(classes))
     strata = [Stratum(search, all_rows, None)]
@@ -218,6 +232,10 @@ def compute_policy(
         strata = create_strata(search, stratum_texts)
     if is_fingerprint:
         return describe_fingerprint(job, search, strata)
+    if "propensity_column" in treatment and treatment["check_balance"]:
+        stratum_rows = [stratum.rows for stratum in strata]
+        filters_treatments = treatment["column"] in filter_names
+        weights.check_propensities(factors, classes // 2, stratum_rows, design_effect, filters_treatments)
     check_columns(
         [reader.convert_declared_columns(table, checked_names) for table in tables],
         checked_names,

@@ -322,6 +322,11 @@ class Search:
                 return values
         raise ValueError(f"unknown objective {cutoff['objective']!r}")
 
+    def list_fractions(self, column: Column, rows: np.ndarray, step: int) -> list[Fraction]:
+        """Return each selection's fraction of `rows`. `step` is 1 to select from the lowest bin, or else -1."""
+        size, counts = self.compute_size(self.count_rows(rows)), self.build_histogram(column, rows)[1]
+        return [self.compute_size(selected) / size for selected in counts[::step].cumsum(0)]
+
     def find_cutoff(self, cutoff: Document, node_id: int, rows: np.ndarray) -> Document:
         column, total = self.columns[cutoff["score"]], self.count_rows(rows)
         bins, counts, _ = self.build_histogram(column, rows)
@@ -345,11 +350,12 @@ class Search:
             "treatment": None,
             "counts": (0 * total).tolist(),
         }
-        for bin_index, selected in zip(bins[::step], counts[::step].cumsum(0), strict=True):
+        fractions = self.list_fractions(column, rows, step)
+        for bin_index, selected, fraction in zip(bins[::step], counts[::step].cumsum(0), fractions, strict=True):
             row_count = int(selected[:, :2].sum())
             if row_count < cutoff["min_selected_rows"]:
                 continue
-            if not is_allowed("selected_fraction", self.compute_size(selected) / self.compute_size(total)):
+            if not is_allowed("selected_fraction", fraction):
                 continue
             rate = Fraction(int(selected[:, 1].sum()), row_count)
             if not (is_allowed("positive_rate", rate) and has_rate_margin(rate, row_count)):

@@ -48,7 +48,7 @@ std::string format_main_job(const SyntheticTable& table, const std::string& inpu
   nlohmann::ordered_json approve_cutoff = {
       {"name", "approve"}, {"score", names[table.get_risk_score_column()]}, {"select", "at_or_below"}};
   nlohmann::ordered_json job = {
-      {"format", kLatestResultFormat},
+      {"format", 2},  // Earlier releases can run this job, which needs no later format.
       {"input", {{"paths", {input_path}}, {"expected_row_count", table.get_parameters().row_count}}},
       {"label", {{"column", names[table.get_label_column()]}}},
       {"treatment", {{"column", names[table.get_treatment_column()]}, {"values", table.get_treatment_names()}}},

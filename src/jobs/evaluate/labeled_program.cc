@@ -3,11 +3,13 @@
 #include <fmt/ranges.h>
 
 #include "jobs/checks/disjoint_filters.h"
+#include "jobs/checks/weight_validation.h"
 #include "jobs/evaluate/interval_estimate.h"
 #include "jobs/evaluate/row_roles.h"
 #include "jobs/inspect/schema_step.h"
 #include "jobs/validation/subject_step.h"
 #include "model/job.h"
+#include "model/json_field.h"
 
 namespace exactsplit {
 namespace {
@@ -48,6 +50,12 @@ void LabeledProgram::add_validation_stages(const Policy& policy, Settings& setti
               settings.treatment.design_effect = read_subject_decision(context_, decision);
               adopt_policy_settings(settings, {}, context_.job->max_bins);
             });
+  WeightValidation weights{
+      .checks_propensities = parse_balance_options(JsonField(context_.parameters, "parameters")).checks_balance,
+      .skip_option = "--no-balance-check"};
+  for (const PolicyNode* root : policy.list_roots()) weights.strata.push_back(root->stratum);
+  add_stage([this, weights] { return weights.create_step(context_, kValidationProgress); },
+            [this, weights](const ResultEntries& decision) { weights.check_decision(context_, decision); });
 }
 
 void LabeledProgram::add_balance_stages(SpellingVariants spelling_variants,

@@ -4,6 +4,7 @@
 #include "input/dataset.h"
 #include "jobs/inspect/amount_distribution.h"
 #include "jobs/inspect/column_profile.h"
+#include "jobs/validation/validation_step.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "shard/row_classes.h"
@@ -115,6 +116,8 @@ class ProfileStep final : public Step {
 class ProfileProgram final : public StagedProgram {
  public:
   explicit ProfileProgram(JobContext context) : context_(std::move(context)) {
+    add_stage([this] { return context_.job->settings.sums ? create_validation_step(context_, 0) : nullptr; },
+              [this](const ResultEntries& decision) { read_validation_decision(context_, decision); });
     add_stage([this] { return AmountDistribution::create_step(context_, 0); },
               [this](const ResultEntries& decision) { distribution_.emplace(decision); });
     add_stage([this] { return create_job_profile_step(); },

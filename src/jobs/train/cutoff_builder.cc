@@ -10,6 +10,7 @@
 #include "scoring/cutoff/cutoff_search.h"
 #include "scoring/randomization/balance.h"
 #include "scoring/sums/sum_cutoff_search.h"
+#include "step/counter_step.h"
 
 namespace exactsplit {
 namespace {
@@ -27,7 +28,7 @@ TreePointer pool_roots(const Tree& tree, StratumSpan strata, const Settings& set
 // The result's counts and treatment refer to the treatments of `stratum`.
 template <typename Histogram>
 CutoffResult search_in_stratum(const Stratum& stratum, CutoffSettings cutoff, TotalsView totals,
-                               const Histogram& histogram) {
+                               const Histogram& histogram, Range row_counts) {
   if (cutoff.treatment) {
     const auto match = std::ranges::find(stratum.treatments, *cutoff.treatment);
     if (match == stratum.treatments.end()) {
@@ -38,13 +39,24 @@ CutoffResult search_in_stratum(const Stratum& stratum, CutoffSettings cutoff, To
     cutoff.treatment = match - stratum.treatments.begin();
   }
   if constexpr (std::is_same_v<Histogram, SumHistogram>) {
-    return search_sum_cutoff(*stratum.settings, cutoff, totals, histogram);
+    return search_sum_cutoff(*stratum.settings, cutoff, totals, histogram, row_counts);
   } else {
     return search_cutoff(*stratum.settings, cutoff, totals.counts, histogram);
   }
 }
 
 }  // namespace
+
+struct CutoffBuilder::CutoffInput {
+  uint64_t key = 0;
+  const CutoffSettings& cutoff;
+  const Stratum& stratum;
+  const TreeNode& node;
+  HistogramView<uint64_t> counts;
+  SumHistogramView sums;
+
+  [[nodiscard]] SumHistogram create_sum_histogram() const { return {{counts, {}, sums}, stratum.treatments}; }
+};
 
 CutoffBuilder::CutoffBuilder(const BinSource& source, const Manifest& manifest, StratumSpan strata, TreePointer tree)
     : source_(source),
@@ -57,6 +69,13 @@ CutoffBuilder::CutoffBuilder(const BinSource& source, const Manifest& manifest, 
       policy_order_(list_nodes_in_policy_order(*tree_)),
       policy_indices_(tree_->size()) {
   for (uint32_t index = 0; index < tree_->size(); ++index) policy_indices_[policy_order_[index]] = index;
+  if (std::ranges::none_of(settings_.cutoffs, std::bind_front(&Settings::needs_sampling_weights, &settings_))) return;
+  sampling_context_ = source.get_context();
+  const auto job = std::make_shared<Job>(*sampling_context_.job);
+  job->settings.sums->sums_sampling_weights = true;
+  job->counting_digest += "/sampling weights";
+  sampling_context_.job = job;
+  sampling_source_.emplace(sampling_context_).set_stratum_texts(source.get_stratum_texts());
 }
 
 SearchScope CutoffBuilder::get_search_scope(const CutoffSettings& cutoff) const {
@@ -68,31 +87,66 @@ const Stratum& CutoffBuilder::get_stratum(SearchScope scope, const TreeNode& nod
   return scope == SearchScope::kAllRows ? pooled_stratum_ : strata_[node.stratum_index];
 }
 
-std::unique_ptr<Step> CutoffBuilder::create_step(SearchScope scope, double progress) const {
+std::unique_ptr<Step> CutoffBuilder::create_score_step(const BinSource& source, SearchScope scope, double progress,
+                                                       const std::function<bool(const CutoffSettings&)>& is_included,
+                                                       std::function<Bytes(const CutoffInput&)> evaluate) const {
   const TreePointer& tree = scope == SearchScope::kAllRows ? pooled_tree_ : tree_;
-  ColumnStepInput input{source_, tree, scope == SearchScope::kLeaf ? tree->list_leaves() : tree->list_roots()};
-  for (const CutoffSettings& cutoff : settings_.cutoffs) {
+  ColumnStepInput input{source, tree, scope == SearchScope::kLeaf ? tree->list_leaves() : tree->list_roots()};
+  std::vector<uint64_t> cutoff_indices;
+  for (uint64_t index = 0; index < settings_.cutoffs.size(); ++index) {
+    const CutoffSettings& cutoff = settings_.cutoffs[index];
+    if (get_search_scope(cutoff) != scope || !is_included(cutoff)) continue;
+    cutoff_indices.push_back(index);
     const ManifestColumn* score = manifest_.find_column(cutoff.score);
-    if (get_search_scope(cutoff) == scope && std::ranges::count(input.columns, score) == 0)
-      input.columns.push_back(score);
+    if (std::ranges::count(input.columns, score) == 0) input.columns.push_back(score);
   }
-  input.evaluate_histogram = [this, scope, tree](const ManifestColumn& score, uint32_t node_index,
-                                                 HistogramView<uint64_t> histogram, SumHistogramView sums,
-                                                 ResultEntries& entries) {
+  input.evaluate_histogram = [this, scope, tree, cutoff_indices, evaluate = std::move(evaluate)](
+                                 const ManifestColumn& score, uint32_t node_index, HistogramView<uint64_t> histogram,
+                                 SumHistogramView sums, ResultEntries& entries) {
     const TreeNode& node = (*tree)[node_index];
     const Stratum& stratum = get_stratum(scope, node);
-    const auto search_cutoffs = [&](const auto& compacted) {
-      for (uint64_t index = 0; index < settings_.cutoffs.size(); ++index) {
-        const CutoffSettings& cutoff = settings_.cutoffs[index];
-        if (get_search_scope(cutoff) != scope || cutoff.score != score.name) continue;
-        entries[index << 32 | policy_indices_[node_index]] =
-            encode_cutoff_result(search_in_stratum(stratum, cutoff, node.get_totals(), compacted));
-      }
-    };
-    if (settings_.sums) return search_cutoffs(SumHistogram({histogram, {}, sums}, stratum.treatments));
-    stratum.visit_compacted_histogram(histogram, search_cutoffs);
+    for (const uint64_t index : cutoff_indices) {
+      const uint64_t key = index << 32 | policy_indices_[node_index];
+      const CutoffSettings& cutoff = settings_.cutoffs[index];
+      if (cutoff.score == score.name) entries[key] = evaluate({key, cutoff, stratum, node, histogram, sums});
+    }
   };
   return create_column_step(std::move(input), "cutoffs", progress);
+}
+
+std::unique_ptr<Step> CutoffBuilder::create_fraction_step(SearchScope scope, double progress) const {
+  if (!sampling_source_) return nullptr;
+  const auto encode_range = [](const CutoffInput& input) {
+    const Range row_counts = find_fraction_range(input.cutoff, *input.node.counts, input.create_sum_histogram());
+    return encode_counters({row_counts.begin, row_counts.end});
+  };
+  return create_score_step(*sampling_source_, scope, progress,
+                           std::bind_front(&Settings::needs_sampling_weights, &settings_), encode_range);
+}
+
+void CutoffBuilder::apply_fraction_decision(const ResultEntries& decision) {
+  for (const auto& [key, entry] : decision) {
+    ByteReader reader(entry);
+    row_count_ranges_[key] = {reader.read_varint(), reader.read_varint()};
+  }
+}
+
+std::unique_ptr<Step> CutoffBuilder::create_step(SearchScope scope, double progress) const {
+  const auto encode_result = [this](const CutoffInput& input) {
+    const Range row_counts =
+        settings_.needs_sampling_weights(input.cutoff) ? row_count_ranges_.at(input.key) : Range{0, UINT64_MAX};
+    CutoffResult result;
+    const auto search_histogram = [&](const auto& histogram) {
+      result = search_in_stratum(input.stratum, input.cutoff, input.node.get_totals(), histogram, row_counts);
+    };
+    if (settings_.sums) {
+      search_histogram(input.create_sum_histogram());
+    } else {
+      input.stratum.visit_compacted_histogram(input.counts, search_histogram);
+    }
+    return encode_cutoff_result(result);
+  };
+  return create_score_step(source_, scope, progress, [](const CutoffSettings&) { return true; }, encode_result);
 }
 
 void CutoffBuilder::apply_decision(const ResultEntries& decision) {

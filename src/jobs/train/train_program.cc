@@ -2,6 +2,7 @@
 
 #include "common/hash.h"
 #include "input/dataset.h"
+#include "jobs/checks/weight_validation.h"
 #include "jobs/freeze/freeze_program.h"
 #include "jobs/memory/memory_demand.h"
 #include "jobs/policy/policy_index.h"
@@ -15,6 +16,7 @@
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/reader_rules.h"
+#include "scoring/randomization/confounding.h"
 #include "step/placement_parameters.h"
 #include "store/concurrent_calls.h"
 
@@ -51,6 +53,8 @@ class TrainProgram final : public StagedProgram {
         source_(context_) {
     add_repeated_stage([this] { return freezing_.create_step(); },
                        [this](const ResultEntries& decision) { freezing_.apply_decision(decision); });
+    add_stage([this] { return create_weight_validation().create_step(context_, get_manifest_progress(context_)); },
+              [this](const ResultEntries& decision) { create_weight_validation().check_decision(context_, decision); });
     add_stage([this] { return create_sum_step(); },
               [this](const ResultEntries& decision) {
                 stratum_sums_ =
@@ -66,7 +70,9 @@ class TrainProgram final : public StagedProgram {
     add_stage([this] { return fingerprint_->create_step(kTreeEndProgress); },
               [this](const ResultEntries& decision) { fingerprint_->apply_decision(decision); });
     for (const SearchScope scope : {SearchScope::kAllRows, SearchScope::kRoot, SearchScope::kLeaf}) {
-      add_stage([this, scope] { return create_cutoff_step(scope); },
+      add_stage([this, scope] { return create_fraction_step(scope); },
+                [this](const ResultEntries& decision) { cutoffs_->apply_fraction_decision(decision); });
+      add_stage([this, scope] { return cutoffs_->create_step(scope, kTreeEndProgress); },
                 [this](const ResultEntries& decision) { cutoffs_->apply_decision(decision); });
     }
     if (!context_.job->settings.constraints) return;
@@ -106,6 +112,13 @@ class TrainProgram final : public StagedProgram {
   }
 
  private:
+  [[nodiscard]] WeightValidation create_weight_validation() const {
+    WeightValidation validation{.checks_propensities = context_.job->settings.treatment.check_balance,
+                                .skip_option = kBalanceCheckOption};
+    for (const auto& [stratum, counts] : freezing_.get_stratum_counts()) validation.strata.push_back(stratum);
+    return validation;
+  }
+
   std::unique_ptr<Step> create_sum_step() {
     strata_ = create_strata(context_.job->settings, freezing_.get_stratum_counts());
     std::vector<std::string> texts;
@@ -154,12 +167,12 @@ class TrainProgram final : public StagedProgram {
     return fingerprint_->extend_pass(tree_->create_pass(fingerprint_->get_column_sums()));
   }
 
-  std::unique_ptr<Step> create_cutoff_step(SearchScope scope) {
+  std::unique_ptr<Step> create_fraction_step(SearchScope scope) {
     if (!cutoffs_) {
       reserve_policy_memory(context_, freezing_.get_manifest(), tree_->get_tree()->size());
       cutoffs_.emplace(source_, freezing_.get_manifest(), strata_, tree_->get_tree());
     }
-    return cutoffs_->create_step(scope, kTreeEndProgress);
+    return cutoffs_->create_fraction_step(scope, kTreeEndProgress);
   }
 
   FreezeProgram freezing_;

@@ -65,7 +65,8 @@ std::string describe_unknown_values(const Dataset& dataset, std::string_view rol
   const Settings& settings = context.job->settings;
   throw_invalid_input(
       "cannot validate the input: unknown label or treatment in {} of {} rows; correct the rows, declare the values in "
-      "label or treatment.values, or exclude the rows with input.filter{}{}",
+      "label or treatment.values, or exclude the rows with input.filter on a column that the "
+      "treatment does not affect{}{}",
       summary.invalid_row_count, context.dataset->get_row_count() + context.dataset->get_pruned_row_count(),
       describe_unknown_values(*context.dataset, "label", settings.label.column, settings.label.values,
                               summary.unknown_labels),

@@ -200,7 +200,7 @@ Allocation compute_allocation(const Settings& settings, std::span<const PolicyNo
     for (const LeafOption& option : options.emplace_back(list_options(settings, leaf, nodes[leaf.node_index])))
       problem.leaves.back().push_back(evaluate_option(settings, leaf, option, total_size));
   }
-  const KnapsackSolution solution = solve_knapsack(problem);
+  const KnapsackSolution solution = solve_knapsack(problem, /*searches_optimum=*/settings.format >= 3);
   if (!solution.assignment) throw_infeasible(settings, problem, solution);
 
   Allocation allocation{.leaves = std::vector<LeafAllocation>(nodes.size())};

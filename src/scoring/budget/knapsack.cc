@@ -6,17 +6,13 @@
 #include <utility>
 
 #include "common/error.h"
+#include "scoring/budget/exact_search.h"
+#include "scoring/budget/integer_problem.h"
 
 namespace exactsplit {
 namespace {
 
-// A value, and then a number for each limit.
-using IntegerRow = std::vector<mpz_class>;
 using RationalRow = std::vector<Rational>;
-
-void add_product(mpz_class& sum, const mpz_class& first, const mpz_class& second) {
-  mpz_addmul(sum.get_mpz_t(), first.get_mpz_t(), second.get_mpz_t());
-}
 
 // Returns the index of the first of `rows` with the greatest dot product with `weights`.
 uint32_t find_best_row(std::span<const IntegerRow> rows, const IntegerRow& weights) {
@@ -34,48 +30,13 @@ uint32_t find_best_row(std::span<const IntegerRow> rows, const IntegerRow& weigh
   return best_index;
 }
 
-// The problem with each column multiplied by its common denominator, which changes no decision.
-struct IntegerProblem {
-  explicit IntegerProblem(const KnapsackProblem& problem) : scales(problem.maximums.size() + 1, 1) {
-    KnapsackOption negated_maximums = {0};
-    for (const Rational& maximum : problem.maximums) negated_maximums.emplace_back(-maximum);
-    include_denominators(negated_maximums);
-    for (const auto& options : problem.leaves) {
-      for (const KnapsackOption& option : options) include_denominators(option);
-    }
-    offset = scale_option(negated_maximums);
-    for (const auto& options : problem.leaves) {
-      leaves.emplace_back();
-      for (const KnapsackOption& option : options) leaves.back().push_back(scale_option(option));
-    }
-  }
-
-  void include_denominators(const KnapsackOption& option) {
-    for (size_t column = 0; column < scales.size(); ++column)
-      scales[column] = lcm(scales[column], option[column].get_den());
-  }
-
-  [[nodiscard]] IntegerRow scale_option(const KnapsackOption& option) const {
-    IntegerRow row(scales.size());
-    for (size_t column = 0; column < scales.size(); ++column)
-      row[column] = scales[column] / option[column].get_den() * option[column].get_num();
-    return row;
-  }
-
-  // Returns the value, and then each limit's excess.
-  [[nodiscard]] IntegerRow sum_options(const Assignment& assignment) const {
-    IntegerRow totals = offset;
-    for (size_t leaf = 0; leaf < leaves.size(); ++leaf) {
-      for (size_t column = 0; column < totals.size(); ++column)
-        totals[column] += leaves[leaf][assignment[leaf]][column];
-    }
-    return totals;
-  }
-
-  IntegerRow scales;
-  IntegerRow offset;
-  std::vector<std::vector<IntegerRow>> leaves;
-};
+// Returns the weights whose dot product with a row is a positive multiple of its value minus its priced usage.
+IntegerRow convert_prices_to_weights(const RationalRow& prices) {
+  IntegerRow weights(prices.size(), 1);
+  for (size_t limit = 1; limit < prices.size(); ++limit) weights[0] = lcm(weights[0], prices[limit].get_den());
+  for (size_t limit = 1; limit < prices.size(); ++limit) weights[limit] = -prices[limit] * weights[0];
+  return weights;
+}
 
 // The revised simplex method with column generation. The lexicographic ratio test prevents cycles.
 class Relaxation {
@@ -129,9 +90,7 @@ class Relaxation {
 
   // Returns an index in assignments_.
   std::optional<size_t> find_entering_assignment(const RationalRow& prices) {
-    IntegerRow weights(size_, 1);
-    for (size_t limit = 1; limit < size_; ++limit) weights[0] = lcm(weights[0], prices[limit].get_den());
-    for (size_t limit = 1; limit < size_; ++limit) weights[limit] = -prices[limit] * weights[0];
+    const IntegerRow weights = convert_prices_to_weights(prices);
     const auto is_improving = [&](size_t index) {
       mpz_class product;
       for (size_t column = 0; column < size_; ++column) add_product(product, totals_[index][column], weights[column]);
@@ -251,7 +210,7 @@ class LocalSearch {
 
 }  // namespace
 
-KnapsackSolution solve_knapsack(const KnapsackProblem& problem) {
+KnapsackSolution solve_knapsack(const KnapsackProblem& problem, bool searches_optimum) {
   const IntegerProblem scaled(problem);
   const Relaxation relaxation(scaled);
   const RationalRow prices = relaxation.compute_prices();
@@ -267,6 +226,9 @@ KnapsackSolution solve_knapsack(const KnapsackProblem& problem) {
     if (!solution.assignment || scaled.sum_options(assignment)[0] > scaled.sum_options(*solution.assignment)[0])
       solution.assignment = assignment;
   }
+  if (searches_optimum && search_optimum(scaled, convert_prices_to_weights(prices), solution.assignment) &&
+      solution.assignment)
+    solution.bound = Rational(scaled.sum_options(*solution.assignment)[0]) / scaled.scales[0];
   return solution;
 }
 

@@ -6,8 +6,7 @@
 
 #include "common/rational.h"
 
-// The multiple-choice knapsack algorithm of docs/budgets.md. It is exact and deterministic, but need not find the
-// optimum. Thread-safe.
+// The multiple-choice knapsack algorithm of docs/budgets.md. It is exact and deterministic. Thread-safe.
 namespace exactsplit {
 
 // A value, and then the usage of each limit.
@@ -23,11 +22,12 @@ struct KnapsackProblem {
 struct KnapsackSolution {
   // Whether a mixture of options meets the limits. If none does, those with a positive price contradict each other.
   bool is_relaxation_feasible = false;
-  Rational bound;
-  std::vector<Rational> prices;          // By limit.
+  Rational bound;                // The value of `assignment` if that is proven optimal, and else the relaxation's.
+  std::vector<Rational> prices;  // By limit.
   std::optional<Assignment> assignment;  // Meets every limit. Absent if the search found none.
 };
 
-KnapsackSolution solve_knapsack(const KnapsackProblem& problem);
+// Without `searches_optimum`, as in format 2, the assignment is the result of a local search.
+KnapsackSolution solve_knapsack(const KnapsackProblem& problem, bool searches_optimum);
 
 }  // namespace exactsplit

@@ -38,13 +38,27 @@ std::optional<Int128> estimate_row_count(const Settings& settings, TotalsView gr
   const Int128 min_count = std::max<Int128>(row_count + 1, count_rows(group.counts) / kMaxRowsPerExpectedRow);
   if (settings.sums->weight_column) return min_count;
   Int128 probability = Int128{1} << kFractionBits;
+  size_t other_count = 0;
   for (size_t other = 0; other < group.sums.size(); ++other) {
     if (other == treatment || group.sums[other].weight == 0) continue;
+    ++other_count;
     probability -= (Int128{kWeightScale} << kFractionBits) * count_treatment_rows(group.counts, other) /
                    static_cast<Int128>(group.sums[other].weight);
   }
-  if (row_count == 0 && probability >= 0 && probability < kNegligibleProbability) return std::nullopt;
+  // A single treatment's w cannot tell 0.999 from 1, and the cells of 1 are refused before this check.
+  if (row_count == 0 && other_count > 1 && probability >= 0 && probability < kNegligibleProbability)
+    return std::nullopt;
   return std::max(min_count, (probability * count_rows(group.counts)) >> kFractionBits);
+}
+
+// Returns R_t of docs/amounts.md: how much of W may be due to rounding.
+Int128 bound_rounding_error(const Settings& settings, TotalsView group, size_t treatment) {
+  constexpr uint32_t kPercent = 100;
+  if (!settings.has_weights()) return 0;
+  // With propensities, the rounding of small weights differs by treatment.
+  const uint32_t divisor = settings.sums->propensity_column ? kPercent : kWeightScale;
+  const Int128 row_count = count_treatment_rows(group.counts, treatment);
+  return settings.sums->has_passed_checks ? row_count : std::min(row_count, group.sums[treatment].weight / divisor);
 }
 
 // Returns Cochran's Q of the treatments' estimates of the group's total weight.
@@ -72,9 +86,9 @@ Number compute_group_term(const Settings& settings, TotalsView root, TotalsView 
       if (const std::optional<Int128> row_count = estimate_row_count(settings, group, treatment))
         expected = std::max<Number>(expected, max_estimate * max_estimate / convert_sum<Number>(*row_count));
     }
-    const Int128 rounded_count = settings.has_weights() ? count_treatment_rows(group.counts, treatment) : 0;
+    const Int128 rounding_error = bound_rounding_error(settings, group, treatment);
     const Number variance = std::max(convert_sum<Number>(group.sums[treatment].squared_weight), expected) +
-                            convert_sum<Number>(rounded_count * rounded_count);
+                            convert_sum<Number>(rounding_error * rounding_error);
     precisions[treatment] = shares[treatment] * shares[treatment] / variance;
     precision_sum += precisions[treatment];
     estimate_sum += precisions[treatment] * estimates[treatment];
@@ -135,17 +149,18 @@ std::optional<Bytes> create_propensity_entry(const Settings& settings, TotalsVie
 void throw_propensity_error(const Settings& settings, ByteView entry, const std::optional<std::string>& stratum) {
   const std::string column = quote_text(get_confounding_column(entry));
   const std::optional<std::string>& propensity_column = settings.sums->propensity_column;
+  const bool has_strata = settings.treatment.strata.has_value();
   throw_invalid_input(
       "cannot estimate uplift{}: {} ({} skips this check)", format_stratum_suffix(stratum),
       propensity_column
           ? fmt::format(
                 "the rows contradict the propensities in column {}: weighted by them, the treatments still differ in "
                 "column {}; give the probability with which each row got its treatment, and exclude rows in "
-                "which a treatment had none with input.filter or treatment.strata",
-                quote_text(*propensity_column), column)
+                "which a treatment had none with input.filter{}",
+                quote_text(*propensity_column), column, has_strata ? "" : " or treatment.strata")
           : fmt::format("treatment assignment depends on column {}; give each row's probability of its treatment in "
-                        "treatment.propensity_column, or declare treatment.strata",
-                        column),
+                        "treatment.propensity_column{}",
+                        column, has_strata ? "" : ", or declare treatment.strata"),
       kBalanceCheckOption);
 }
 

@@ -76,16 +76,43 @@ class ObjectiveBounds {
   std::vector<RealBounds> variances_;
 };
 
+// Calls visit(the number of selected bins, the selection) for each distinct selection, by ascending row count.
+void visit_selections(const SumHistogram& histogram, Selection select, const auto& visit) {
+  const uint32_t value_bin_count = histogram.get_bin_count() - 1;
+  Totals selection = histogram.create_empty_totals();
+  for (uint32_t bin_count = 1; bin_count <= value_bin_count; ++bin_count) {
+    const uint32_t bin = select == Selection::kAbove ? value_bin_count - bin_count : bin_count - 1;
+    if (histogram.add_bins(bin, bin + 1, selection) > 0) visit(bin_count, selection);
+  }
+}
+
+bool accepts_fraction(const CutoffSettings& cutoff, const Rational& fraction) {
+  return fraction >= cutoff.min_selected_fraction && fraction <= cutoff.max_selected_fraction;
+}
+
 }  // namespace
+
+Range find_fraction_range(const CutoffSettings& cutoff, CountSpan scope_counts, const SumHistogram& histogram) {
+  const Totals scope = histogram.sum_bins(0, histogram.get_bin_count());
+  check_sum_conservation(scope, {scope_counts, scope.sums});
+  const Rational scope_weight = convert_to_integer(sum_weights(scope.sums));
+  Range row_counts;
+  visit_selections(histogram, cutoff.select, [&](uint32_t /*bin_count*/, const Totals& selection) {
+    if (!accepts_fraction(cutoff, convert_to_integer(sum_weights(selection.sums)) / scope_weight)) return;
+    const uint64_t row_count = count_rows(selection.counts);
+    row_counts = {row_counts.empty() ? row_count : row_counts.begin, row_count + 1};
+  });
+  return row_counts;
+}
 
 bool accepts_sum_selection(const Settings& settings, const CutoffSettings& cutoff, TotalsView scope,
                            TotalsView selection) {
   const uint64_t row_count = count_rows(selection.counts);
   if (row_count == 0) return cutoff.min_selected_fraction == 0;
   if (row_count < cutoff.min_selected_rows) return false;
-  if (cutoff.min_selected_fraction == 0 && cutoff.max_selected_fraction == 1) return true;
-  const Rational fraction = compute_population_size(settings, selection) / compute_population_size(settings, scope);
-  return fraction >= cutoff.min_selected_fraction && fraction <= cutoff.max_selected_fraction;
+  if (!cutoff.bounds_fraction() || settings.needs_sampling_weights(cutoff)) return true;
+  return accepts_fraction(cutoff,
+                          compute_population_size(settings, selection) / compute_population_size(settings, scope));
 }
 
 std::optional<ObjectiveValue> compute_sum_objective(const Settings& settings, const CutoffSettings& cutoff,
@@ -105,25 +132,20 @@ std::optional<ObjectiveValue> compute_sum_objective(const Settings& settings, co
 }
 
 CutoffResult search_sum_cutoff(const Settings& settings, const CutoffSettings& cutoff, TotalsView scope,
-                               const SumHistogram& histogram) {
+                               const SumHistogram& histogram, Range row_counts) {
   check_sum_conservation(histogram.sum_bins(0, histogram.get_bin_count()), scope);
   const uint32_t value_bin_count = histogram.get_bin_count() - 1;
   const bool is_above = cutoff.select == Selection::kAbove;
-  // Calls visit(the number of selected bins, the selection) for each distinct selection, by ascending row count.
-  const auto visit_selections = [&](const auto& visit) {
-    Totals selection = histogram.create_empty_totals();
-    for (uint32_t bin_count = 1; bin_count <= value_bin_count; ++bin_count) {
-      const uint32_t bin = is_above ? value_bin_count - bin_count : bin_count - 1;
-      if (histogram.add_bins(bin, bin + 1, selection) > 0) visit(bin_count, selection);
-    }
-  };
 
   Totals empty = histogram.create_empty_totals();
   const bool accepts_empty = accepts_sum_selection(settings, cutoff, scope, empty);
   ObjectiveBounds bounds(settings, cutoff);
   std::vector<double> upper_bounds(value_bin_count + 1, kUndefinedBound);
   double threshold = accepts_empty ? 0 : std::numeric_limits<double>::lowest();
-  visit_selections([&](uint32_t bin_count, const Totals& selection) {
+  visit_selections(histogram, cutoff.select, [&](uint32_t bin_count, const Totals& selection) {
+    if (const uint64_t row_count = count_rows(selection.counts);
+        row_count < row_counts.begin || row_count >= row_counts.end)
+      return;
     if (!accepts_sum_selection(settings, cutoff, scope, selection)) return;
     const RealBounds objective = bounds.bound_objective(selection);
     // The threshold comes from a selection with fewer rows, which wins a tie.
@@ -135,7 +157,7 @@ CutoffResult search_sum_cutoff(const Settings& settings, const CutoffSettings& c
                       .counts = std::move(empty.counts),
                       .sums = std::move(empty.sums)};
   std::optional<Rational> best_value = accepts_empty ? std::optional<Rational>(0) : std::nullopt;
-  visit_selections([&](uint32_t bin_count, const Totals& selection) {
+  visit_selections(histogram, cutoff.select, [&](uint32_t bin_count, const Totals& selection) {
     if (upper_bounds[bin_count] < threshold) return;
     const std::optional<ObjectiveValue> objective = compute_sum_objective(settings, cutoff, selection);
     if (!objective || (best_value && objective->value <= *best_value)) return;

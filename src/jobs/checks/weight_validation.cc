@@ -1,0 +1,246 @@
+#include "jobs/checks/weight_validation.h"
+
+#include <algorithm>
+#include <cmath>
+#include <mutex>
+
+#include "common/canonical_json.h"
+#include "input/dataset.h"
+#include "jobs/checks/weight_counters.h"
+#include "jobs/policy/row_chunks.h"
+#include "jobs/reuse/cached_step.h"
+#include "model/job.h"
+#include "model/policy.h"
+#include "model/row_rounding.h"
+#include "scoring/class_counts.h"
+#include "scoring/sum_estimates.h"
+#include "scoring/sums/propensity_calibration.h"
+#include "shard/amount_reader.h"
+#include "shard/row_classes.h"
+
+namespace exactsplit {
+namespace {
+
+// The counters of one stratum and treatment. They end with the weight counters of w.
+enum CellCounter : uint8_t { kCertainRowCount, kSamplingWeight, kWeightCounters };
+constexpr size_t kCellCounterCount = kWeightCounters + kWeightCounterCount;
+
+Totals read_totals(const uint64_t* counters) { return read_weight_counters({counters, kWeightCounterCount}); }
+
+// Counter 0 has the rows with an imprecise weight. With propensities, the cells and then the histograms follow.
+struct CounterLayout {
+  size_t stratum_count = 0;
+  size_t treatment_count = 0;
+
+  [[nodiscard]] size_t get_cell_index(size_t stratum, size_t treatment) const {
+    return 1 + (stratum * treatment_count + treatment) * kCellCounterCount;
+  }
+  [[nodiscard]] size_t get_bin_index(size_t treatment, size_t bin) const {
+    return get_cell_index(stratum_count, 0) + (treatment * (kPropensityBinCount + 1) + bin) * kWeightCounterCount;
+  }
+};
+
+struct WeightSummary {
+  // The least imprecise weight, and its first row in the inventory's numbering.
+  std::pair<double, uint64_t> least_weight = {HUGE_VAL, 0};
+  Counters counters;
+
+  [[nodiscard]] Bytes encode_summary() const {
+    ByteWriter writer;
+    writer.write_fixed(least_weight.first);
+    writer.write_varint(least_weight.second);
+    return writer.take_bytes() + encode_counters(counters);
+  }
+};
+
+WeightSummary merge_summaries(std::span<const ByteView> partials) {
+  WeightSummary summary;
+  std::vector<ByteView> counters;
+  for (ByteReader reader : std::vector<ByteReader>(partials.begin(), partials.end())) {
+    summary.least_weight = std::min(summary.least_weight, {reader.read_fixed<double>(), reader.read_varint()});
+    counters.push_back(reader.get_remaining());
+  }
+  summary.counters = sum_encoded_counters(counters);
+  return summary;
+}
+
+class WeightStep final : public SummaryStep {
+ public:
+  WeightStep(const JobContext& context, std::vector<std::optional<std::string>> strata, double progress)
+      : SummaryStep("validate", {progress, progress}),
+        context_(context),
+        settings_(context.job->settings),
+        strata_(std::move(strata)),
+        layout_{strata_.size(), settings_.get_treatment_count()} {}
+
+  Bytes compute_partial(const TileTask& /*task*/, RowRange shard) override {
+    const SumSettings& sums = *settings_.sums;
+    std::vector<std::string> names;
+    for (const auto& name : {sums.weight_column, sums.propensity_column, get_strata_column()}) {
+      if (name) names.push_back(*name);
+    }
+    const auto classes = get_row_classes(context_, shard);
+    WeightSummary summary;
+    std::mutex mutex;
+    const auto count_chunk = [&](RowRange rows, Counters& counters) {
+      const auto least_weight =
+          count_weights(rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()), counters);
+      const std::scoped_lock lock(mutex);
+      summary.least_weight = std::min(summary.least_weight, least_weight);
+    };
+    const size_t counter_count = sums.propensity_column ? layout_.get_bin_index(layout_.treatment_count, 0) : 1;
+    summary.counters = sum_chunk_counters(context_, shard, names, counter_count, count_chunk);
+    return summary.encode_summary();
+  }
+
+  Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
+    return merge_summaries(partials).encode_summary();
+  }
+
+ private:
+  [[nodiscard]] std::optional<std::string> get_strata_column() const {
+    return settings_.sums->propensity_column ? settings_.treatment.strata : std::nullopt;
+  }
+
+  // Returns each row's index in strata_, or its size for another stratum. Is empty if strata are not counted.
+  [[nodiscard]] std::vector<uint32_t> read_strata(RowRange rows, std::span<const uint8_t> classes) const {
+    const std::optional<std::string> name = get_strata_column();
+    if (!name) return {};
+    TextColumn column = context_.dataset->read_texts(*name, rows, ignore_filtered_rows(classes));
+    std::vector<uint32_t> indices;
+    indices.reserve(column.texts.size());
+    for (const std::string& text : column.texts) indices.push_back(std::ranges::find(strata_, text) - strata_.begin());
+    for (uint32_t& code : column.codes) code = indices[code];
+    return std::move(column.codes);
+  }
+
+  // Returns WeightSummary::least_weight of the chunk.
+  std::pair<double, uint64_t> count_weights(RowRange rows, std::span<const uint8_t> classes, Counters& counters) const {
+    const SumSettings& sums = *settings_.sums;
+    const OptionalNumberColumn weights(context_, sums.weight_column, rows, classes);
+    const OptionalNumberColumn propensities(context_, sums.propensity_column, rows, classes);
+    const std::vector<uint32_t> strata = read_strata(rows, classes);
+    std::pair<double, uint64_t> least_weight = WeightSummary().least_weight;
+    for (size_t offset = 0; offset < classes.size(); ++offset) {
+      if (classes[offset] == kFilteredRowClass) continue;
+      const double weight = weights.get_value(offset);
+      const double propensity = propensities.get_value(offset);
+      if (!is_weight_precise(weight, 1) || !is_weight_precise(weight, propensity)) {
+        ++counters[0];
+        least_weight = std::min(least_weight, {weight, rows.begin + offset});
+      }
+      const size_t stratum = strata.empty() ? 0 : strata[offset];
+      if (!sums.propensity_column || stratum == strata_.size()) continue;
+      const uint32_t treatment = get_class_treatment(classes[offset]);
+      const uint32_t sampling_weight = sums.weight_column ? round_weight(weight, 1).value_or(0) : kWeightScale;
+      uint64_t* cell = &counters[layout_.get_cell_index(stratum, treatment)];
+      cell[kCertainRowCount] += propensity == 1 ? 1 : 0;
+      cell[kSamplingWeight] += sampling_weight;
+      add_weight_counters(round_weight(weight, propensity).value_or(0), cell + kWeightCounters);
+      const auto bin = static_cast<size_t>(std::ceil(propensity * kPropensityBinCount));
+      add_weight_counters(sampling_weight, &counters.at(layout_.get_bin_index(treatment, bin)));
+    }
+    return least_weight;
+  }
+
+  const JobContext& context_;
+  const Settings& settings_;
+  std::vector<std::optional<std::string>> strata_;
+  CounterLayout layout_;
+};
+
+// The counters of the treatments that have rows in one stratum.
+using StratumCells = std::vector<const uint64_t*>;
+
+uint64_t sum_cell_counters(const StratumCells& cells, CellCounter counter) {
+  uint64_t sum = 0;
+  for (const uint64_t* cell : cells) sum += cell[counter];
+  return sum;
+}
+
+// Returns whether each treatment stands for more rows than the stratum has, as after a logged treatment was removed.
+bool lacks_logged_treatment(const StratumCells& cells) {
+  const uint64_t sampling_weight = sum_cell_counters(cells, kSamplingWeight);
+  return !cells.empty() && std::ranges::all_of(cells, [&](const uint64_t* cell) {
+    const auto [counts, sums] = read_totals(cell + kWeightCounters);
+    const mpz_class excess = convert_to_integer(sums[0].weight - sampling_weight - count_rows(counts));
+    return excess > 0 && excess * excess > 4 * convert_to_integer(sums[0].squared_weight);
+  });
+}
+
+// Returns the empty string unless the propensities contradict the treatments.
+std::string describe_miscalibration(const Settings& settings, const CounterLayout& layout, const Counters& counters) {
+  std::vector<PropensityHistogram> histograms(layout.treatment_count);
+  for (size_t treatment = 0; treatment < histograms.size(); ++treatment) {
+    for (size_t bin = 0; bin <= kPropensityBinCount; ++bin)
+      histograms[treatment].push_back(read_totals(&counters.at(layout.get_bin_index(treatment, bin))).sums[0]);
+  }
+  const std::optional<Miscalibration> finding = find_miscalibration(histograms, settings.treatment.design_effect);
+  if (!finding) return "";
+  return fmt::format(
+      "the rows of treatment {} with a propensity above {:.3f} imply about {:.0f} rows of other treatments with one "
+      "below {:.3f}, but there are {:.0f}; give the probability of the treatment that each row got, so 1 - P(offer) in "
+      "the control's rows. If rows of a logged treatment were removed, divide by the probability of the remaining ones",
+      quote_text(settings.treatment.values[finding->treatment]), finding->min_propensity,
+      finding->implied_weight / kWeightScale, 1 - finding->min_propensity, finding->observed_weight / kWeightScale);
+}
+
+}  // namespace
+
+std::unique_ptr<Step> WeightValidation::create_step(const JobContext& context, double progress) const {
+  const Settings& settings = context.job->settings;
+  if (!settings.has_weights() || context.job->input.is_replay_before_release_07()) return nullptr;
+  if (!settings.sums->weight_column && !checks_propensities) return nullptr;
+  ByteWriter description;
+  description.write_string("weights");
+  description.write_string(compute_row_class_digest(context));
+  if (settings.treatment.strata) {
+    description.write_string(*settings.treatment.strata);
+    description.write_string(context.dataset->encode_column_rules(*settings.treatment.strata, /*has_categories=*/true));
+  }
+  for (const std::optional<std::string>& stratum : strata) description.write_string(stratum.value_or(""));
+  return create_cached_step(std::make_unique<WeightStep>(context, strata, progress), context, description.take_bytes());
+}
+
+void WeightValidation::check_decision(const JobContext& context, const ResultEntries& decision) const {
+  const Settings& settings = context.job->settings;
+  const ByteView sum = SummaryStep::get_sum(decision);
+  const auto [least_weight, counters] = merge_summaries({&sum, 1});
+  if (counters.at(0) > 0) {
+    const RowLocation location = context.dataset->locate_row(least_weight.second);
+    throw_invalid_input(
+        "cannot validate the input: rounding to multiples of 1/{} would change the weight of {} rows by over 1%, such "
+        "as in {} at row_index={}, where {} is {}; {}",
+        kWeightScale, counters[0], location.uri, location.row_index, quote_text(settings.sums->weight_column.value()),
+        format_number(least_weight.first), describe_weight_scaling(settings));
+  }
+  if (!checks_propensities || !settings.sums->propensity_column) return;
+  const std::string column = quote_text(*settings.sums->propensity_column);
+  const auto throw_contradiction = [&](const std::string& finding) {
+    throw_invalid_input(
+        "cannot validate the input: the rows contradict the propensities in column {}: {} ({} skips this check)",
+        column, finding, skip_option);
+  };
+  const CounterLayout layout{strata.size(), settings.get_treatment_count()};
+  bool has_all_treatments =
+      std::ranges::count(settings.filter, settings.treatment.column, &FilterCondition::column) == 0;
+  for (size_t index = 0; index < strata.size(); ++index) {
+    StratumCells cells;
+    for (size_t treatment = 0; treatment < layout.treatment_count; ++treatment) {
+      const uint64_t* cell = &counters.at(layout.get_cell_index(index, treatment));
+      if (cell[kSamplingWeight] > 0) cells.push_back(cell);
+    }
+    has_all_treatments = has_all_treatments && !lacks_logged_treatment(cells);
+    const uint64_t certain_count = sum_cell_counters(cells, kCertainRowCount);
+    if (cells.size() < 2 || certain_count == 0) continue;
+    throw_contradiction(fmt::format(
+        "it is 1 in {} rows{}, which could get no other treatment and so have no uplift. If those cells are rounded, "
+        "write more digits. Otherwise filter the input to the rows in which {} is below 1",
+        certain_count, format_stratum_suffix(strata[index]), column));
+  }
+  if (!has_all_treatments) return;
+  if (const std::string finding = describe_miscalibration(settings, layout, counters); !finding.empty())
+    throw_contradiction(finding);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,190 @@
+"""Impossible amounts, weights and propensities are refused, and the remedy of each refusal gives the right estimate."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+from support.amounts import OUTCOME
+from support.jobs import write_job
+from support.program import read_json, run_command
+from support.reference import run_reference
+
+ROW_COUNT = 12_000
+TREATMENT = {"column": "offer", "values": ["none", "mail"]}
+JOB = {"outcome": OUTCOME, "treatment": TREATMENT, "features": ["income"], "tree": {"max_depth": 0}}
+LOGGED_JOB = JOB | {"treatment": TREATMENT | {"propensity_column": "p"}}
+WEIGHTED_JOB = JOB | {"weight_column": "weight"}
+RISKS = np.random.default_rng(0).random(ROW_COUNT)
+
+
+def create_rows(offer_probabilities=0.5, seed=1):
+    """The offer has no effect. The profit rises with RISKS, which is no column."""
+    random = np.random.default_rng(seed)
+    is_treated = random.random(ROW_COUNT) < offer_probabilities
+    return pd.DataFrame(
+        {
+            "income": random.integers(20, 120, ROW_COUNT),
+            "offer": np.where(is_treated, "mail", "none"),
+            "p": np.where(is_treated, offer_probabilities, 1 - offer_probabilities),
+            "profit": (100 * RISKS + random.normal(0, 10, ROW_COUNT)).round(2),
+        }
+    )
+
+
+def write_rows(directory, job, rows):
+    names = ["p"] * ("propensity_column" not in job["treatment"])
+    return write_job(directory, job, [pa.Table.from_pandas(rows.drop(columns=names), preserve_index=False)])
+
+
+def train_policy(cluster, directory, job, rows):
+    job_path = write_rows(directory, job, rows)
+    (directory / "policy.json").write_text(policy := cluster.compute_policy(job_path))
+    assert policy == run_reference(job_path)
+    return directory / "policy.json"
+
+
+def estimate_uplift(cluster, directory, job, rows, *options):
+    """Trains on the rows, and returns the interval of the offer's uplift on them."""
+    arguments = [train_policy(cluster, directory, job, rows), directory / "data", *options, *cluster.arguments]
+    return read_json("evaluate", *arguments)["leaves"][0]["uplift"][1]
+
+
+def contains_zero(interval):
+    return interval["lower"] < 0 < interval["upper"]
+
+
+def read_refusals(cluster, directory, job, rows):
+    """Returns the messages of `run`, `evaluate` and `diff --value`."""
+    policy_path = train_policy(cluster, directory / "valid", job, create_rows(seed=2).assign(weight=1))
+    job_path = write_rows(directory / "invalid", job, rows)
+    assert run_reference(job_path) is None
+    commands = [["evaluate", policy_path], ["diff", "--value", policy_path, policy_path]]
+    return [cluster.read_refusal(job_path)] + [
+        run_command(*command, directory / "invalid/data", *cluster.arguments, exit_code=2).stderr
+        for command in commands
+    ]
+
+
+@pytest.mark.parametrize("has_weights", [False, True])
+@pytest.mark.parametrize("probabilities", [0.25 + 0.5 * RISKS, 0.05 + 0.3 * RISKS], ids=["even", "rare"])
+def test_probability_of_the_offer_in_the_rows_of_the_control_is_refused(cluster, tmp_path, probabilities, has_weights):
+    job = LOGGED_JOB | ({"weight_column": "weight"} if has_weights else {})
+    rows = create_rows(probabilities.round(4)).assign(p=probabilities.round(4), weight=1 + np.arange(ROW_COUNT) % 2)
+    for message in read_refusals(cluster, tmp_path, job, rows):
+        assert 'contradict the propensities in column "p"' in message and "1 - P(offer)" in message
+    rows["p"] = rows.p.where(rows.offer == "mail", 1 - rows.p)
+    assert contains_zero(estimate_uplift(cluster, tmp_path, job, rows))
+
+
+def test_propensity_of_1_is_refused_until_its_rows_are_filtered(cluster, tmp_path):
+    rows = create_rows(np.where(RISKS > 0.97, 1, 0.5))
+    for message in read_refusals(cluster, tmp_path, LOGGED_JOB, rows):
+        assert f"it is 1 in {sum(rows.p == 1)} rows" in message and 'rows in which "p" is below 1' in message
+    job = LOGGED_JOB | {"input": {"filter": [{"column": "p", "op": "<", "value": 1}]}}
+    assert contains_zero(estimate_uplift(cluster, tmp_path, job, rows, "--filter", "p < 1"))
+    unchecked_job = LOGGED_JOB | {"treatment": LOGGED_JOB["treatment"] | {"check_balance": False}}
+    assert not contains_zero(
+        estimate_uplift(cluster, tmp_path / "unchecked", unchecked_job, rows, "--no-balance-check")
+    )
+
+
+def test_stratum_with_only_the_control_has_the_propensity_1(cluster, tmp_path):
+    rows = create_rows(np.where(RISKS > 0.8, 0, 0.3)).assign(band=np.where(RISKS > 0.8, "high", "low"))
+    job = LOGGED_JOB | {"treatment": LOGGED_JOB["treatment"] | {"strata": "band"}}
+    run_command("evaluate", train_policy(cluster, tmp_path, job, rows), tmp_path / "data", *cluster.arguments)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("decimal_count", [2, 6])
+def test_true_propensities_pass_when_rounded_and_sampled(cluster, tmp_path, seed, decimal_count):
+    rows = create_rows(0.02 + 0.96 * RISKS**2, seed).round({"p": decimal_count})
+    rows["weight"] = np.where(rows.profit > 60, 1, 5)
+    sample = rows[np.random.default_rng(seed + 10).random(ROW_COUNT) < 1 / rows.weight]
+    train_policy(cluster, tmp_path, LOGGED_JOB | {"weight_column": "weight"}, sample)
+
+
+def test_true_propensities_pass_after_a_logged_treatment_was_removed(cluster, tmp_path):
+    rows = create_rows().assign(p=1 / 3)
+    assert contains_zero(estimate_uplift(cluster, tmp_path, LOGGED_JOB, rows))
+
+
+@pytest.mark.parametrize("scale", [1 / 180, 1e-7, 1e5])
+def test_weights_beyond_the_precise_range_are_refused_until_they_are_scaled(cluster, tmp_path, scale):
+    rows = create_rows().assign(weight=scale * np.where(RISKS > 0.5, 180, 1))
+    for message in read_refusals(cluster, tmp_path, WEIGHTED_JOB, rows):
+        assert '"weight" is' in message and "row_index=" in message and "filter" not in message
+        assert "multiply or divide all weights by one constant, so that the least is at least 0.2" in message
+    scaled_rows = rows.assign(weight=rows.weight * 0.21 / rows.weight.min())
+    means = rows.groupby("offer")[["profit", "weight"]].apply(lambda arm: np.average(arm.profit, weights=arm.weight))
+    uplift = estimate_uplift(cluster, tmp_path, WEIGHTED_JOB, scaled_rows)["estimate"]
+    assert uplift == pytest.approx(means["mail"] - means["none"], abs=1e-3)
+
+
+@pytest.mark.parametrize("weight", [1 / 256, 1 / 64, 0.2, 1, 1000])
+def test_constant_factor_of_the_weights_keeps_the_verdicts(cluster, tmp_path, weight):
+    confounded_rows = create_rows(np.where(RISKS > 0.5, 0.56, 0.44)).assign(income=(RISKS > 0.5) * 1, weight=weight)
+    for message in read_refusals(cluster, tmp_path, WEIGHTED_JOB, confounded_rows):
+        assert '"income"' in message
+    assert contains_zero(estimate_uplift(cluster, tmp_path, WEIGHTED_JOB, create_rows().assign(weight=weight)))
+
+
+def test_rows_with_the_weight_0_are_refused_until_they_are_filtered(cluster, tmp_path):
+    rows = create_rows().assign(weight=(RISKS > 0.1) * 1)
+    for message in read_refusals(cluster, tmp_path, WEIGHTED_JOB, rows):
+        assert 'in which "weight" is above 0' in message
+    job = WEIGHTED_JOB | {"input": {"filter": [{"column": "weight", "op": ">", "value": 0}]}}
+    assert contains_zero(estimate_uplift(cluster, tmp_path, job, rows, "--filter", "weight > 0"))
+
+
+def test_missing_amounts_are_refused_until_they_are_0(cluster, tmp_path):
+    rows = create_rows()
+    rows["profit"] = pd.Series(100.0, rows.index).where(np.where(rows.offer == "mail", 0.25, 0.15) > RISKS)
+    messages = read_refusals(cluster, tmp_path, JOB, rows)
+    options = ["--outcome", "profit", "--resolution", "0.01", "--treatment", "offer", "--control", "none"]
+    messages.append(run_command("init", tmp_path / "invalid/data", *options, exit_code=2).stderr)
+    for message in messages:
+        assert f"in {rows.profit.isna().sum()} rows" in message and '"profit" is missing; write 0' in message
+        assert "filter" not in message
+    interval = estimate_uplift(cluster, tmp_path, JOB, rows.fillna(0))
+    assert interval["lower"] < 10 < interval["upper"]
+
+
+def test_amount_beyond_the_limit_is_refused_until_the_resolution_is_raised(cluster, tmp_path):
+    rows = create_rows()
+    rows["profit"] *= 1e11
+    assert "raise outcome.resolution" in cluster.read_refusal(write_rows(tmp_path, JOB, rows))
+    assert contains_zero(estimate_uplift(cluster, tmp_path, JOB | {"outcome": OUTCOME | {"resolution": 100}}, rows))
+
+
+@pytest.mark.parametrize("job", [JOB, LOGGED_JOB], ids=["trial", "log"])
+def test_job_with_strata_is_not_advised_to_declare_them(cluster, tmp_path, job):
+    rows = create_rows(np.where(RISKS > 0.5, 0.7, 0.3)).assign(income=(RISKS > 0.5) * 1, p=0.5, band="all")
+    message = cluster.read_refusal(
+        write_rows(tmp_path, job | {"treatment": job["treatment"] | {"strata": "band"}}, rows)
+    )
+    assert '"income"' in message and "treatment.strata" not in message
+
+
+def write_rare_treatment_job(directory, is_rare, probabilities):
+    """By chance, no row with `is_rare` has the offer. All of them are in the group of 1 of the column "segment"."""
+    is_treated = (np.random.default_rng(0).random(len(is_rare)) < probabilities) & ~is_rare
+    columns = {
+        "offer": np.where(is_treated, "mail", "none"),
+        "p": np.where(is_treated, probabilities, 1 - probabilities),
+    }
+    columns |= {"profit": np.arange(len(is_rare)) % 7, "segment": (np.arange(len(is_rare)) < 2000) * 1}
+    return write_job(directory, LOGGED_JOB | {"features": ["segment"]}, [pa.table(columns)])
+
+
+def test_true_propensities_pass_in_group_without_its_very_rare_treatment(cluster, tmp_path):
+    is_rare = np.arange(20_000) < 2000
+    job_path = write_rare_treatment_job(tmp_path, is_rare, np.where(is_rare, 0.0005, 0.5))
+    assert json.loads(cluster.compute_policy(job_path)) == json.loads(run_reference(job_path))
+
+
+@pytest.mark.xfail(strict=True, reason="the propensity check knows only a treatment's mean probability in a group")
+def test_true_propensities_pass_if_part_of_a_group_lacks_its_rare_treatment(cluster, tmp_path):
+    is_rare = np.arange(20_000) < 1400
+    cluster.compute_policy(write_rare_treatment_job(tmp_path, is_rare, np.where(is_rare, 0.001, 0.5)))

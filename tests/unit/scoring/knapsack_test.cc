@@ -1,0 +1,110 @@
+#include "scoring/budget/knapsack.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+
+namespace exactsplit {
+namespace {
+
+KnapsackOption sum_options(const KnapsackProblem& problem, const Assignment& assignment) {
+  KnapsackOption totals(problem.maximums.size() + 1);
+  for (size_t leaf = 0; leaf < assignment.size(); ++leaf) {
+    for (size_t column = 0; column < totals.size(); ++column)
+      totals[column] += problem.leaves[leaf][assignment[leaf]][column];
+  }
+  return totals;
+}
+
+bool meets_limits(const KnapsackProblem& problem, const KnapsackOption& totals) {
+  return std::equal(totals.begin() + 1, totals.end(), problem.maximums.begin(), std::less_equal());
+}
+
+std::optional<Rational> enumerate_optimum(const KnapsackProblem& problem) {
+  std::optional<Rational> optimum;
+  Assignment assignment(problem.leaves.size());
+  for (size_t leaf = 0; leaf < assignment.size();) {
+    const KnapsackOption totals = sum_options(problem, assignment);
+    if (meets_limits(problem, totals) && (!optimum || totals[0] > *optimum)) optimum = totals[0];
+    for (leaf = 0; leaf < assignment.size() && ++assignment[leaf] == problem.leaves[leaf].size(); ++leaf)
+      assignment[leaf] = 0;
+  }
+  return optimum;
+}
+
+// Small ranges make ties, and negative numbers make limits that the first options do not meet.
+KnapsackProblem create_small_problem(uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const int range = seed % 2 == 0 ? 5 : 1000;
+  const auto draw_number = [&]() -> Rational { return Rational(static_cast<int>(random() % range) - range / 4) / 3; };
+  KnapsackProblem problem;
+  problem.leaves.resize(1 + random() % 6);
+  problem.maximums.resize(1 + random() % 3);
+  for (Rational& maximum : problem.maximums) maximum = draw_number() * problem.leaves.size() / 2;
+  for (std::vector<KnapsackOption>& options : problem.leaves) {
+    options.resize(1 + random() % 4, KnapsackOption(problem.maximums.size() + 1));
+    for (KnapsackOption& option : options) std::ranges::generate(option, draw_number);
+  }
+  return problem;
+}
+
+// 64 leaves of about 4 billion rows, with one cost limit. Each offer's uplift falls by `decline` along the score.
+KnapsackProblem create_large_problem(uint64_t seed, size_t treatment_count, double decline) {
+  constexpr size_t kLeafCount = 64;
+  const size_t selection_count = 16384 / (kLeafCount * treatment_count);
+  std::mt19937_64 random(seed);
+  const auto draw_share = [&] { return static_cast<double>(random() >> 11) * 0x1p-53; };
+  KnapsackProblem problem{.maximums = {std::floor(1e8 + 1e9 * draw_share())}};
+  for (size_t leaf = 0; leaf < kLeafCount; ++leaf) {
+    const double mean_row_count = (1e6 + 2e8 * draw_share() * draw_share()) / static_cast<double>(selection_count);
+    std::vector<double> row_counts(selection_count);
+    for (double& count : row_counts) count = std::floor(mean_row_count + 3 * std::sqrt(mean_row_count) * draw_share());
+    std::vector<KnapsackOption>& options = problem.leaves.emplace_back(1, KnapsackOption(2));
+    for (size_t treatment = 1; treatment < treatment_count; ++treatment) {
+      double uplift = 0.03 + (decline + 0.003) * draw_share();
+      double value = 0;
+      double cost = 0;
+      for (const double row_count : row_counts) {
+        uplift -= decline / static_cast<double>(selection_count);
+        value += uplift * row_count + 2 * std::sqrt(row_count) * (draw_share() - 0.5);
+        cost += row_count * static_cast<double>(treatment);
+        options.push_back({value, cost});
+      }
+    }
+  }
+  return problem;
+}
+
+TEST(KnapsackTest, FindsTheEnumeratedOptimumOrProvesInfeasibility) {
+  int improved_count = 0;
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    SCOPED_TRACE(seed);
+    const KnapsackProblem problem = create_small_problem(seed);
+    const std::optional<Rational> optimum = enumerate_optimum(problem);
+    const KnapsackSolution solution = solve_knapsack(problem, /*searches_optimum=*/true);
+    ASSERT_EQ(solution.assignment.has_value(), optimum.has_value());
+    if (!optimum) continue;
+    const KnapsackOption totals = sum_options(problem, *solution.assignment);
+    ASSERT_TRUE(meets_limits(problem, totals));
+    ASSERT_EQ(totals[0], *optimum);
+    ASSERT_EQ(solution.bound, *optimum);
+    const std::optional<Assignment> local = solve_knapsack(problem, /*searches_optimum=*/false).assignment;
+    improved_count += !local || sum_options(problem, *local)[0] < *optimum;
+  }
+  EXPECT_GT(improved_count, 0);
+}
+
+TEST(KnapsackTest, ProvesTheOptimumOfOneLimitOn64LeavesWithAllOptions) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    SCOPED_TRACE(seed);
+    const KnapsackProblem problem = create_large_problem(seed, seed % 2 == 0 ? 2 : 8, seed % 4 < 2 ? 0.06 : 0);
+    const KnapsackSolution solution = solve_knapsack(problem, /*searches_optimum=*/true);
+    const KnapsackOption totals = sum_options(problem, solution.assignment.value());
+    EXPECT_TRUE(meets_limits(problem, totals));
+    EXPECT_EQ(totals[0], solution.bound);
+  }
+}
+
+}  // namespace
+}  // namespace exactsplit
