@@ -207,10 +207,12 @@ class Dataset::Implementation {
   // Returns the text of a column that `file` lacks: that of a partition directory, or the empty one. `is_uncounted`
   // returns whether the job counts none of the rows.
   [[nodiscard]] std::string get_absent_text(const InputFile& file, const ColumnRules& rules,
-                                            const std::function<bool()>& is_uncounted) const {
+                                            const std::function<bool()>& is_uncounted,
+                                            bool keeps_spelling = false) const {
     if (!inventory_->table) {
-      if (std::optional<std::string> text = partition_values_.find_text(file.uri, rules.name, rules.is_declared())) {
-        if (rules.ambiguous_directory_text.empty()) return std::move(*text);
+      if (std::optional<std::string> text =
+              partition_values_.find_text(file.uri, rules.name, keeps_spelling || rules.is_declared())) {
+        if (keeps_spelling || rules.ambiguous_directory_text.empty()) return std::move(*text);
         throw_invalid_input(
             R"(cannot read partition column {}: its directories, such as {}, may be text or decimals; declare it in )"
             R"(types (--type) as "text" or "number")",
@@ -344,8 +346,10 @@ class Dataset::Implementation {
           continue;
         }
         const auto is_uncounted = [&] { return is_each_ignored(is_ignored, {offset, offset + slice.rows.size()}); };
-        append_constant(get_absent_text(inventory_->files[slice.file_index], rules, is_uncounted), ValueType::kText,
-                        slice.rows.size(), sink);
+        const bool keeps_spelling =
+            sink.needs_directory_spelling() && reader_rules::kKeySpellings.applies_to(inventory_->reader_version);
+        append_constant(get_absent_text(inventory_->files[slice.file_index], rules, is_uncounted, keeps_spelling),
+                        ValueType::kText, slice.rows.size(), sink);
       }
     } catch (const InvalidValueError& error) {
       const RowLocation location = locate_row(rows.begin + error.get_row_offset());

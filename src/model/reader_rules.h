@@ -128,6 +128,8 @@ inline constexpr ReaderRule kKeySpellings{6};
 inline constexpr ReaderRule kHiddenDataFiles{6};
 // A CSV file that shows signs of a truncation is refused, unless the job states its row count.
 inline constexpr ReaderRule kTruncatedCsv{6};
+// Distinct integers in any order may be the row numbers that a CSV header lacks.
+inline constexpr ReaderRule kShuffledRowNumbers{6};
 // A dash beside a number symbol, such as "$-", is 0 in a numeric CSV column.
 inline constexpr ReaderRule kAccountingZero{6};
 // A declared date may be a null token or have a space before its zone, and is refused if it has two readings.

@@ -77,6 +77,7 @@ class KeySink final : public ColumnSink {
 
   [[nodiscard]] bool is_numeric() const override { return false; }
   [[nodiscard]] bool needs_stored_integers() const override { return true; }
+  [[nodiscard]] bool needs_directory_spelling() const override { return true; }
 
   void append_numbers(NumericBatch values) override {
     const auto append_batch = [this](auto numbers) {
