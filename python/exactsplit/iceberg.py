@@ -1,5 +1,7 @@
 """Lists the files of a snapshot of an Iceberg table that PyIceberg has loaded."""
 
+import posixpath
+import re
 from collections import defaultdict
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +20,8 @@ if TYPE_CHECKING:
 
 FIELD_ID_KEY = b"PARQUET:field_id"
 MAX_REQUEST_COUNT = 32
+# Workers refuse such a name unless they find its table above it.
+DATA_FILE_PATTERN = re.compile(r"\d{5}-\d.*-\w{8}(-\w{4}){3}-\w{12}.*\.parquet")
 
 
 def list_iceberg_files(
@@ -32,9 +36,9 @@ def list_iceberg_files(
     Raises RefusedError for row-level deletes, a file format other than Parquet, a directory that supplies another value
     than the table has, and a name in `columns` that it lacks. Reads each footer.
 
-    Files cannot be read by themselves if they store a column that the table has dropped or names otherwise, or lack
-    one that has a default. The result is then the metadata file, which selects the current snapshot, and another
-    `snapshot_id` is refused.
+    Files cannot be read by themselves if they store a column that the table has dropped or names otherwise, if they
+    lack one that has a default, or if the table's writer has put them where no worker finds their table. The result is
+    then the metadata file, which selects the current snapshot, and another `snapshot_id` is refused.
     `noncategorical_partitions` is that of list_delta_files.
     """
     if not hasattr(table, "scan"):
@@ -51,8 +55,11 @@ def list_iceberg_files(
         default_ids = {field.field_id for field in scan.projection().fields if field.initial_default is not None}
         with ThreadPoolExecutor(MAX_REQUEST_COUNT) as executor:
             stored_names = list(executor.map(lambda file: _find_stored_names(table, schema, default_ids, file), files))
-        if None in stored_names:
+        is_separated = any(_is_separated_from_metadata(table, path) for path in paths)
+        if is_separated or None in stored_names:
             if snapshot_id not in (None, table.metadata.current_snapshot_id) or scan.projection() != table.schema():
+                if is_separated:
+                    raise ValueError(f"its files are not beside its metadata/; {TABLE_REMEDY}")
                 raise ValueError(
                     f"its files need a default, or have a dropped, renamed or escaped column; {TABLE_REMEDY}"
                 )
@@ -70,6 +77,12 @@ def list_iceberg_files(
         raise RefusedError(f"{operation}: {error}") from error
     except OSError as error:
         raise UnavailableError(f"{operation}: {error}") from error
+
+
+def _is_separated_from_metadata(table: "Table", path: str) -> bool:
+    directory, _, name = posixpath.dirname(convert_hadoop_uri(table.metadata_location)).rpartition("/")
+    is_beside_metadata = name == "metadata" and path.startswith(directory + "/")
+    return not is_beside_metadata and DATA_FILE_PATTERN.fullmatch(posixpath.basename(path)) is not None
 
 
 def _find_stored_names(table: "Table", schema: pa.Schema, default_ids: set[int], file: "DataFile") -> set[str] | None:

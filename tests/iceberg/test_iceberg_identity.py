@@ -82,13 +82,14 @@ def test_commit_after_the_listing_does_not_count(tmp_path, writes_hint):
             assert json.loads(worker.wait_for_result(f"/v1/jobs/{job_id}"))["row_count"] == row_count
 
 
-def test_directory_of_data_files_is_refused_without_its_metadata(check_rows, read_refusal, tmp_path):
-    writer = create_writer(tmp_path, ROWS[:600], properties={"write.metadata.path": f"{tmp_path}/other"})
+@pytest.mark.parametrize("moved_key", ["write.metadata.path", "write.data.path"])
+def test_data_files_are_refused_without_their_metadata(check_rows, read_refusal, tmp_path, moved_key):
+    writer = create_writer(tmp_path, ROWS[:600], properties={moved_key: f"{tmp_path}/other"})
     writer.table.overwrite(ROWS[600:])
-    for suffix in ("", "/data", "/data/*.parquet"):
-        assert "has the name of an Iceberg table's data file" in read_refusal(writer.uri + suffix)
-    check_rows(writer.table.metadata_location, ROWS[600:])
-    check_rows(writer.list_data_files()[0].file_path, ROWS[600:])
+    path = Path(writer.list_data_files()[0].file_path)
+    for uri in (path, path.parent, path.with_name("*.parquet")):
+        assert "has the name of an Iceberg table's data file" in read_refusal(uri)
+    check_rows(*list_iceberg_files(writer.table), ROWS[600:])
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -168,7 +169,7 @@ def test_bundle_of_reader_version_5_verifies_in_a_directory_without_hint(cluster
 @pytest.mark.parametrize("has_field_ids", [False, True])
 @pytest.mark.parametrize("has_statistics", [False, True])
 def test_imported_file_keeps_the_values_that_it_stores(check_rows, tmp_path, has_field_ids, has_statistics):
-    rows = create_offers(segment=["eu", None] * 300 + ["us"] * 600)
+    rows = create_offers(segment=["eu", None] * 300 + ["eu", "us"] * 300)
     writer = IcebergWriter(tmp_path, rows.schema, ["segment"])
     stored_rows = rows.cast(writer.table.schema().as_arrow()) if has_field_ids else rows
     import_rows(writer, tmp_path / "imported.parquet", stored_rows[:600], write_statistics=has_statistics)

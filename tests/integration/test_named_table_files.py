@@ -57,21 +57,26 @@ def test_delta_files_are_refused_once_their_table_changes_their_rows(pin_files, 
 
 
 @pytest.mark.parametrize(
-    ("name", "marker", "table_format"),
+    ("name", "marker", "message"),
     [
-        ("2026/01/0.parquet", ".hoodie/hoodie.properties", "Hudi"),
-        ("day=1/0.parquet", "_spark_metadata/0", "Spark streaming"),
-        (f"ducklake-{UUID}.parquet", None, "DuckLake"),
-        (f"bucket-0/data-{UUID}-0.parquet", None, "Paimon"),
-        ("base_0000001/000000_0", None, "Hive ACID"),
+        ("2026/01/0.parquet", ".hoodie/hoodie.properties", "a Hudi table"),
+        ("day=1/0.parquet", "_spark_metadata/0", "a Spark streaming table"),
+        (f"ducklake-{UUID}.parquet", None, "a DuckLake table"),
+        (f"bucket-0/data-{UUID}-0.parquet", None, "a Paimon table"),
+        ("base_0000001/000000_0", None, "a Hive ACID table"),
+        (f"data/00000-0-{UUID}.parquet", None, "an Iceberg table's data file"),
+        ("day=1/0.parquet", "_temporary/0/1.parquet", "was interrupted"),
+        ("0.parquet", ".spark-staging-1/1.parquet", "was interrupted"),
+        ("0.parquet", "_started_1", "was interrupted"),
+        ("0.parquet", "_committed_1", "run VACUUM"),
     ],
 )
-def test_files_of_unreadable_tables_are_refused(pin_files, tmp_path, name, marker, table_format):
+def test_files_are_refused_as_their_directory_is(pin_files, tmp_path, name, marker, message):
     for path in (tmp_path / "data/table" / name, tmp_path / "data/other/0.parquet"):
         path.parent.mkdir(parents=True)
         pyarrow.parquet.write_table(create_table(), path)
     if marker:
-        (tmp_path / "data/table" / marker).parent.mkdir()
-        (tmp_path / "data/table" / marker).write_text("1")
-    assert f"is a {table_format} table" in pin_files([f"table/{name}"], exit_code=2)
+        (tmp_path / "data/table" / marker).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / "data/table" / marker).write_text(json.dumps({"removed": ["0.parquet"]}))
+    assert message in pin_files([f"table/{name}"], exit_code=2)
     pin_files(["other/0.parquet"], exit_code=0)

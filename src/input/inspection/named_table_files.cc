@@ -1,37 +1,22 @@
 #include "input/inspection/named_table_files.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
-#include <filesystem>
 #include <map>
-#include <mutex>
-#include <ranges>
 #include <set>
 #include <unordered_map>
 #include <unordered_set>
 
 #include "common/canonical_json.h"
+#include "input/inspection/named_file_markers.h"
 #include "input/inspection/table_resolution.h"
-#include "input/inventory/path_index.h"
-#include "input/io/file_operation.h"
 #include "input/parquet/table_columns.h"
 #include "input/paths/file_uri.h"
-#include "input/paths/path_pattern.h"
-#include "input/paths/synthetic_uri.h"
 #include "input/tables/delta/delta_snapshot.h"
-#include "input/tables/directory_markers.h"
 #include "input/tables/iceberg/iceberg_snapshot.h"
 #include "model/reader_rules.h"
-#include "store/s3_client.h"
 
 namespace exactsplit {
 namespace {
-
-struct NamedFile {
-  const InputFile* file;
-  std::string location;  // Its canonical path, or its s3:// URI.
-};
 
 // Returns why reading the file by its own column names differs from reading it as a file of `table`.
 std::optional<std::string> find_mapping_difference(const InputStorage& storage, const TableDescription& table,
@@ -118,126 +103,28 @@ void check_listed_files(const InputStorage& storage, const std::string& root, Ta
   check_coexistence(storage, root, snapshot, files, history_memory);
 }
 
-// Like weakly_canonical, but resolves the directory of consecutive files once.
-class PathResolver {
- public:
-  std::string resolve_path(const std::string& path) {
-    std::error_code error;
-    const size_t name_offset = path.rfind('/') + 1;
-    if (std::string_view(path).substr(0, name_offset) != directory_) {
-      directory_ = path.substr(0, name_offset);
-      is_canonical_ = (std::filesystem::weakly_canonical(directory_, error) / "").native() == directory_;
-    }
-    struct stat status{};
-    if (is_canonical_ && ::lstat(path.c_str(), &status) == 0 && !S_ISLNK(status.st_mode)) return path;
-    return std::filesystem::weakly_canonical(path, error);
-  }
-
- private:
-  std::string directory_;
-  bool is_canonical_ = false;
-};
-
-// Returns the files that `paths` name or that links reach, in the order of `files`. The listing of a directory or a
-// pattern has checked the others.
-std::vector<NamedFile> list_named_files(const InputStorage& storage, std::span<const InputFile> files,
-                                        const std::vector<std::string>& paths) {
-  constexpr size_t kTaskFileCount = 1024;
-  std::unordered_set<std::string> spellings;
-  for (const std::string& path : paths) spellings.insert(normalize_spelling(path));
-  std::error_code error;
-  const std::filesystem::path data_directory = std::filesystem::weakly_canonical(storage.data_directory, error);
-  std::vector<NamedFile> named_files;
-  std::mutex mutex;
-  IoTaskRunner().run_parallel((files.size() + kTaskFileCount - 1) / kTaskFileCount, [&](size_t task_index) {
-    PathResolver path_resolver;
-    for (const InputFile& file : files.subspan(task_index * kTaskFileCount) | std::views::take(kTaskFileCount)) {
-      if (file.row_count == 0 || file.uri.starts_with(kSyntheticScheme)) continue;
-      const std::string path = is_local_uri(file.uri) ? resolve_file_path(file.uri, data_directory).native() : file.uri;
-      std::string location = path.starts_with(kS3Scheme) ? path : path_resolver.resolve_path(path);
-      if (location == path && !spellings.contains(normalize_spelling(file.uri))) continue;
-      const std::lock_guard lock(mutex);
-      named_files.push_back({&file, std::move(location)});
-    }
-  });
-  std::ranges::sort(named_files, {}, &NamedFile::file);
-  return named_files;
-}
-
-// `root` ends in "/". A marker that access rules hide counts as absent.
-bool has_marker(const InputStorage& storage, const std::string& root, std::string_view name) {
-  if (!root.starts_with(kS3Scheme)) {
-    const FileOperationScope scope(root);
-    std::error_code error;
-    return std::filesystem::is_directory(root + std::string(name), error);
-  }
-  const S3Location prefix = parse_s3_uri(root);
-  try {
-    return !storage.get_s3_client()
-                .probe_prefix({prefix.bucket, fmt::format("{}{}/", prefix.key, name)}, prefix.key)
-                .empty();
-  } catch (const Error& error) {
-    if (error.get_cause() != ErrorCause::kAccessDenied) throw;
-    return false;
-  }
-}
-
-// A directory above named files, and what it is.
+// A directory above named Parquet files.
 struct Ancestor {
-  std::vector<const NamedFile*> parquet_files;
-  bool is_partition_root = false;  // Only partition directories lead from it to one of the files.
+  std::string directory;
+  std::vector<const NamedFile*> files;
   std::optional<TableFormat> format;
-  bool is_hudi_table = false;
-  bool is_stream_output = false;
 };
 
-std::map<std::string, Ancestor> probe_ancestors(const InputStorage& storage, const std::vector<NamedFile>& files,
-                                                bool finds_unreadable_tables) {
-  std::map<std::string, Ancestor> ancestors;
+std::vector<Ancestor> probe_ancestors(const InputStorage& storage, const std::vector<NamedFile>& files) {
+  std::map<std::string_view, std::vector<const NamedFile*>> files_by_directory;
   for (const NamedFile& file : files) {
-    const std::string& uri = file.location;
-    const size_t root_size = uri.starts_with(kS3Scheme) ? kS3Scheme.size() : 0;
-    bool is_partition_root = true;
-    for (size_t end = uri.rfind('/'); end > root_size;) {
-      Ancestor& ancestor = ancestors[uri.substr(0, end)];
-      if (!file.file->csv) ancestor.parquet_files.push_back(&file);
-      ancestor.is_partition_root = ancestor.is_partition_root || is_partition_root;
-      const size_t parent_end = uri.rfind('/', end - 1);
-      is_partition_root = is_partition_root && is_partition_name(uri.substr(parent_end + 1, end - parent_end - 1));
-      end = parent_end;
-    }
+    if (file.file->csv) continue;
+    for (const std::string_view directory : file.list_ancestors()) files_by_directory[directory].push_back(&file);
   }
-  std::vector<std::function<void()>> probes;
-  for (auto& [directory, ancestor] : ancestors) {
-    if (!ancestor.parquet_files.empty())
-      probes.emplace_back([&] { ancestor.format = find_visible_table_format(storage, directory + '/'); });
-    if (!finds_unreadable_tables) continue;
-    if (!ancestor.parquet_files.empty()) {
-      probes.emplace_back(
-          [&] { ancestor.is_hudi_table = has_marker(storage, directory + '/', DirectoryMarkers::kHudiDirectory); });
-    }
-    if (!ancestor.is_partition_root) continue;
-    probes.emplace_back([&] {
-      ancestor.is_stream_output = has_marker(storage, directory + '/', DirectoryMarkers::kStreamLogDirectory);
-    });
-  }
-  if (!probes.empty())
-    create_task_runner(ancestors.rbegin()->first).run_parallel(probes.size(), [&](size_t index) { probes[index](); });
+  std::vector<Ancestor> ancestors;
+  ancestors.reserve(files_by_directory.size());
+  for (auto& [directory, directory_files] : files_by_directory)
+    ancestors.push_back({std::string(directory.substr(0, directory.size() - 1)), std::move(directory_files)});
+  if (ancestors.empty()) return ancestors;
+  create_task_runner(ancestors.back().directory).run_parallel(ancestors.size(), [&](size_t index) {
+    ancestors[index].format = find_visible_table_format(storage, ancestors[index].directory + '/');
+  });
   return ancestors;
-}
-
-void check_unreadable_tables(const std::vector<NamedFile>& files, const std::map<std::string, Ancestor>& ancestors,
-                             uint32_t reader_version) {
-  DirectoryMarkers markers;
-  for (const auto& [directory, ancestor] : ancestors) {
-    if (ancestor.is_hudi_table) markers.add_entry(fmt::format("{}/{}", directory, DirectoryMarkers::kHudiDirectory));
-    if (ancestor.is_stream_output)
-      markers.add_entry(fmt::format("{}/{}", directory, DirectoryMarkers::kStreamLogDirectory));
-  }
-  for (const NamedFile& file : files) {
-    markers.add_data_file(file.location, reader_version);
-    markers.check_ancestors(file.location, file.file->uri);
-  }
 }
 
 }  // namespace
@@ -245,15 +132,17 @@ void check_unreadable_tables(const std::vector<NamedFile>& files, const std::map
 void check_table_file_list(const InputStorage& storage, std::span<const InputFile> files, const JobInput& input,
                            FileListMemory& memory) {
   if (!reader_rules::kTables.applies_to(input.reader_version) || input.is_replay) return;
-  const bool finds_unreadable_tables = reader_rules::kTableFileChecks.applies_to(input.reader_version);
-  const std::vector<NamedFile> named_files = list_named_files(storage, files, input.paths);
-  const std::map<std::string, Ancestor> ancestors = probe_ancestors(storage, named_files, finds_unreadable_tables);
-  if (finds_unreadable_tables) check_unreadable_tables(named_files, ancestors, input.reader_version);
+  std::vector<NamedFile> named_files = list_named_files(storage, files, input.paths);
   FileListMemory table_memory(memory, estimate_file_list_memory(files));
-  for (const auto& [directory, ancestor] : ancestors) {
-    if (ancestor.format && has_commits(storage, directory, *ancestor.format))
-      check_listed_files(storage, directory, *ancestor.format, ancestor.parquet_files, table_memory);
+  std::unordered_set<const InputFile*> table_files;
+  for (const auto& [directory, directory_files, format] : probe_ancestors(storage, named_files)) {
+    if (!format || !has_commits(storage, directory, *format)) continue;
+    check_listed_files(storage, directory, *format, directory_files, table_memory);
+    for (const NamedFile* file : directory_files) table_files.insert(file->file);
   }
+  if (!reader_rules::kTableFileChecks.applies_to(input.reader_version)) return;
+  std::erase_if(named_files, [&](const NamedFile& file) { return table_files.contains(file.file); });
+  check_named_file_markers(storage, named_files, input.reader_version);
 }
 
 }  // namespace exactsplit

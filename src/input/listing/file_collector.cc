@@ -55,7 +55,7 @@ void FileCollector::index_files() {
 void FileCollector::add_selected_entry(const std::string& path) {
   if (!is_only_counting_ && !used_directories_.contains(get_directory(path)))
     used_directories_.emplace(get_directory(path));
-  markers_.add_selected_file(path, reader_version_);
+  markers_.add_data_file(path, reader_version_);
 }
 
 void FileCollector::add_entry(const std::string& path) {

@@ -13,9 +13,6 @@
 namespace exactsplit {
 namespace {
 
-// Databricks writes _started_ID before a transaction's files, and _committed_ID after them.
-constexpr std::string_view kStartPrefix = "_started_";
-
 constexpr std::string_view kDeltaFormat = "a Delta Lake";
 constexpr std::string_view kIcebergFormat = "an Iceberg";
 
@@ -39,8 +36,8 @@ constexpr std::array kFurtherAcidPatterns = {
     "base_[0-9]*/HIVE_UNION_SUBDIR_*", "delta_[0-9]*_[0-9]*/HIVE_UNION_SUBDIR_*"};
 
 bool is_staging_name(std::string_view name) {
-  return name == DirectoryMarkers::kStagingDirectory || name.starts_with(".spark-staging-") ||
-         name.starts_with("__magic") || name.starts_with(kStartPrefix);
+  return name == DirectoryMarkers::kStagingDirectory ||
+         std::ranges::any_of(DirectoryMarkers::kStagingPrefixes, [&](auto prefix) { return name.starts_with(prefix); });
 }
 
 }  // namespace
@@ -65,6 +62,9 @@ void DirectoryMarkers::add_data_file(std::string_view uri, uint32_t reader_versi
     if (::fnmatch(pattern, last_names.c_str(), FNM_PATHNAME) == 0)
       table_formats_by_directory_.emplace(uri.substr(0, slash_index + 1), format);
   }
+  if (const std::string name(uri.substr(slash_index + 1));
+      reader_rules::kTableFileChecks.applies_to(reader_version) && ::fnmatch(kIcebergDataPattern, name.c_str(), 0) == 0)
+    iceberg_names_by_directory_.emplace(uri.substr(0, slash_index + 1), name);
   if (!reader_rules::kFurtherAcidTables.applies_to(reader_version)) return;
   const std::string_view directory = uri.substr(0, slash_index);
   const std::string_view parent = directory.substr(0, directory.rfind('/'));
@@ -74,14 +74,6 @@ void DirectoryMarkers::add_data_file(std::string_view uri, uint32_t reader_versi
     if (::fnmatch(pattern, names.c_str(), FNM_PATHNAME) == 0)
       table_formats_by_directory_.emplace(uri.substr(0, slash_index + 1), "a Hive ACID");
   }
-}
-
-void DirectoryMarkers::add_selected_file(std::string_view uri, uint32_t reader_version) {
-  add_data_file(uri, reader_version);
-  const size_t name_offset = uri.rfind('/') + 1;
-  if (reader_rules::kTableFileChecks.applies_to(reader_version) &&
-      ::fnmatch(kIcebergDataPattern, std::string(uri.substr(name_offset)).c_str(), 0) == 0)
-    iceberg_names_by_directory_.emplace(uri.substr(0, name_offset), uri.substr(name_offset));
 }
 
 void DirectoryMarkers::add_entry(std::string_view uri) {
@@ -121,10 +113,10 @@ void DirectoryMarkers::check_ancestors(std::string_view uri, std::string_view in
     }
     if (const auto file = iceberg_names_by_directory_.find(directory); file != iceberg_names_by_directory_.end()) {
       throw_refused(
-          "cannot list input path {}: {} has the name of an Iceberg table's data file, and such a directory also holds "
-          "removed or uncommitted files; set input.paths to the metadata file that the table's catalog names, or to "
-          "the "
-          "single files if they are no table's",
+          "cannot list input path {}: {} has the name of an Iceberg table's data file, which its table may have "
+          "removed or deleted rows from; set input.paths to the metadata file that the table's catalog names, or "
+          "rename "
+          "the files if they are no table's",
           quote_text(input_path), quote_text(file->first + file->second));
     }
     const auto staging = staging_names_by_directory_.find(directory);

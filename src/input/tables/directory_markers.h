@@ -25,6 +25,10 @@ class DirectoryMarkers {
   // The entries to look for in each ancestor from which only partition directories lead to an input path.
   static constexpr std::string_view kStagingDirectory = "_temporary";
   static constexpr std::string_view kStreamLogDirectory = "_spark_metadata";
+  // Databricks writes _started_ID before a transaction's files, and _committed_ID after them.
+  static constexpr std::string_view kStartPrefix = "_started_";
+  // The beginnings of the other entries that mark a write in progress in their own directory.
+  static constexpr std::array<std::string_view, 3> kStagingPrefixes = {".spark-staging-", "__magic", kStartPrefix};
 
   // Returns the prefix of `path` that precedes its first component that marks a write in progress, if it has one.
   static std::optional<std::string_view> find_staging_parent(std::string_view path);
@@ -34,10 +38,6 @@ class DirectoryMarkers {
 
   // Records that the file `uri` is to be read. The names of some tables' files identify the format.
   void add_data_file(std::string_view uri, uint32_t reader_version);
-
-  // The same for a file that a directory or a pattern has selected. Iceberg's names count too, because the table's
-  // metadata may be elsewhere.
-  void add_selected_file(std::string_view uri, uint32_t reader_version);
 
   // Throws kRefused if a recorded entry marks an ancestor of `uri`, which was reached from `input_path`.
   void check_ancestors(std::string_view uri, std::string_view input_path) const;
