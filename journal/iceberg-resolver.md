@@ -31,7 +31,7 @@ extrapolates the refusal's limit from the manifest list's counts: at 128 MiB the
 Only the catalog knows. The highest version is wrong after a table was dropped and created again in one directory, and a failed
 commit leaves two files of a version. Modification times do not survive a copy, and reading every file costs as much as the table's
 history. So only files that could end a history are read: those without a successor, or with a twin. A later `last-updated-ms` in one
-refuses the directory. A failed last commit cannot be recognized, and the manual says so.
+refuses the directory. A failed last commit cannot be recognized, so [a later design](table-identity.md) no longer takes the highest version.
 
 PyIceberg fills a metadata file under its final name. Skipping an invalid newest file would also skip a corrupt one, so the search is
 repeated for 3 s while the directory has recent writes.
