@@ -121,7 +121,7 @@ void apply_numeric_condition(const Dataset& dataset, const FilterCondition& cond
           quote_text(condition.column), comparison.format_operand(), dataset.get_reader_version());
     }
     numbers.push_back(comparison.number);
-    if (resolves_ties && std::abs(comparison.number) >= kMinRoundedInteger)
+    if (resolves_ties && std::abs(comparison.number) >= kMinRoundedInteger && std::isfinite(comparison.number))
       large_operands.emplace(comparison.number, comparison);
   }
   std::ranges::sort(numbers);

@@ -12,6 +12,7 @@
 #include "input/cells/value_text.h"
 #include "input/inventory/partition_columns.h"
 #include "input/text_batches.h"
+#include "model/infinite_operands.h"
 #include "model/reader_rules.h"
 #include "model/text.h"
 
@@ -130,6 +131,7 @@ class TextComparison {
   }
 
   [[nodiscard]] bool spells_operand_number(std::string_view text) const {
+    if (operand_infinity_) return parse_infinity(text) == operand_infinity_;
     if (!operand_number_) return false;
     // Comparing the float64 first is much faster.
     return (parse_number(text) == rounded_operand_ ||
@@ -145,6 +147,10 @@ class TextComparison {
   // Format 1 tells 4 from 4.0, and so all other spellings.
   std::optional<Rational> operand_number_ =
       rules_.normalizes_categories ? parse_spelling(condition_.text) : std::nullopt;
+  std::optional<double> operand_infinity_ =
+      rules_.normalizes_categories && reader_rules::kInfiniteOperands.applies_to(dataset_.get_reader_version())
+          ? parse_infinity(condition_.text)
+          : std::nullopt;
   double rounded_operand_ = round_to_double(operand_number_.value_or(0));
   TextMatch file_match_ = TextMatch::kOtherNumberSpelling;  // The result of match_by_stored_type before file_end_row_.
   uint64_t file_end_row_ = 0;

@@ -9,6 +9,7 @@
 #include "common/error.h"
 #include "common/hash.h"
 #include "model/constraint_settings.h"
+#include "model/infinite_operands.h"
 #include "model/json_field.h"
 #include "model/reader_rules.h"
 #include "model/score_columns.h"
@@ -171,6 +172,7 @@ Job parse_job(const nlohmann::json& document) {
     }
   }
   if (job.settings.sums) job.settings.sums->has_passed_checks = job.input.is_replay_before_release_07();
+  if (reader_rules::kInfiniteOperands.applies_to(job.input.reader_version)) convert_infinite_bounds(job.settings);
   job.columns = parse_columns(root, job.settings);
   if (const auto max_bins = root.find_member("max_bins")) {
     if (root.find_member("manifest")) max_bins->throw_invalid("excludes $.manifest, which already fixes the bins");

@@ -8,6 +8,7 @@
 
 #include "common/canonical_json.h"
 #include "model/enum_names.h"
+#include "model/infinite_operands.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -94,12 +95,17 @@ CutoffSettings parse_cutoff(const JsonField& field, const Settings& settings, bo
 
 void read_operand(const JsonField& value, TypeKind kind, FilterCondition& condition) {
   const nlohmann::json& json = value.get_json();
-  condition.is_numeric = json.is_boolean() || json.is_number();
+  // JSON has no infinite number.
+  const std::optional<double> infinity =
+      kind == TypeKind::kNumber && json.is_string() ? parse_infinity(value.get_string()) : std::nullopt;
+  condition.is_numeric = json.is_boolean() || json.is_number() || infinity;
   if (kind != TypeKind::kUndeclared && condition.is_numeric != (kind == TypeKind::kNumber)) {
     value.throw_unexpected(fmt::format("a {}, because of the type of {} in $.types",
                                        condition.is_numeric ? "string" : "number", quote_text(condition.column)));
   }
-  if (json.is_boolean()) {
+  if (infinity) {
+    condition.number = *infinity;
+  } else if (json.is_boolean()) {
     condition.number = value.get_boolean() ? 1 : 0;
   } else if (json.is_number_integer()) {
     condition.set_integer(parse_integer(json.dump()).value_or(0));

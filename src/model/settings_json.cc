@@ -160,6 +160,8 @@ nlohmann::json convert_condition_to_job_json(const FilterCondition& condition) {
   for (const FilterCondition& comparison : condition.list_comparisons()) {
     if (comparison.integer) {
       values.push_back(Json::parse(comparison.format_operand()));
+    } else if (comparison.is_numeric && std::isinf(comparison.number)) {
+      values.push_back(comparison.format_operand());
     } else {
       values.push_back(comparison.is_numeric ? Json(comparison.number) : Json(comparison.text));
     }

@@ -10,6 +10,7 @@
 #include "filter/text_order.h"
 #include "input/cells/date_text.h"
 #include "input/cells/formatted_number.h"
+#include "model/infinite_operands.h"
 #include "model/text.h"
 #include "render/sql_dates.h"
 #include "render/sql_values.h"
@@ -222,16 +223,22 @@ class ConditionBuilder {
                         "NULL");
     // A query cannot tell CSV, where a job refuses another spelling, from a Parquet string, where it is another code.
     const std::optional<Rational> number = parse_exact_number(text_, {});
-    if (rules_.normalizes_categories && number && !is_exponent_code(text_)) {
+    const auto add_number_spelling_case = [&](const std::string& test) {
+      add_spelling_case(test,
+                        fmt::format("if({} IN ('VARCHAR', 'BLOB'), NULL, {})", add_type_column(), comparison_ == "="));
+    };
+    if (const std::optional<double> infinity = parse_infinity(text_); infinity && rules_.normalizes_categories) {
+      add_number_spelling_case(
+          fmt::format("lower({}) SIMILAR TO '{}inf(inity)?'", value_, *infinity < 0 ? "-" : "[+]?"));
+    } else if (rules_.normalizes_categories && number && !is_exponent_code(text_)) {
       const auto replace_booleans = [](std::string_view text) {
         return fmt::format("(CASE {0} WHEN 'true' THEN '1' WHEN 'false' THEN '0' ELSE {0} END)", text);
       };
       const std::string digits = replace_booleans(value_);
-      add_spelling_case(
+      add_number_spelling_case(
           fmt::format(R"(TRY_CAST({} AS DOUBLE) = {} AND {} = {} AND {} NOT SIMILAR TO '\d+[eE]\d+')", digits,
                       format_sql_number(round_to_double(*number)), format_significant_digits(digits),
-                      format_significant_digits(replace_booleans(operand_)), value_),
-          fmt::format("if({} IN ('VARCHAR', 'BLOB'), NULL, {})", add_type_column(), comparison_ == "="));
+                      format_significant_digits(replace_booleans(operand_)), value_));
     }
     if (cases_.size() > initial_size) return add_final_case(format_byte_comparison());
     plain_operand_ = operand_;

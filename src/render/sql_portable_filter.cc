@@ -8,6 +8,7 @@
 #include "filter/date_filter.h"
 #include "input/cells/date_text.h"
 #include "input/cells/formatted_number.h"
+#include "model/infinite_operands.h"
 #include "model/text.h"
 #include "render/sql_portable_dialect.h"
 
@@ -26,7 +27,8 @@ bool compares_bytes(const FilterCondition& condition, const CellRules& rules, co
   if (rules.type.kind == TypeKind::kText) return !rules.type.is_added_to_policy || !is_interval(text);
   return (condition.comparison == Comparison::kEqual || condition.comparison == Comparison::kNotEqual) &&
          !is_interval(text) && !parse_uuid_digits(text) && !resembles_compact_date(text) &&
-         !parse_exact_number(text, {}) && text.find_first_not_of("0123456789") != std::string::npos;
+         !parse_exact_number(text, {}) && !parse_infinity(text) &&
+         text.find_first_not_of("0123456789") != std::string::npos;
 }
 
 }  // namespace
