@@ -14,6 +14,7 @@ import tempfile
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -73,15 +74,30 @@ def create_table(scenario: str, seed: int) -> tuple[str, pd.DataFrame]:
     return notation, rows.sort_values(str(random.choice(["token", "offer", "accepted"])))
 
 
-def evaluate_table(programs: list[Path], scenario: str, seed: int) -> tuple[str, list[bool]]:
+def transform_rows(rows: pd.DataFrame, outcome: str, seed: int) -> dict[str, Any]:
+    """Changes `rows` to have this kind of outcome, and returns the job's keys for it."""
+    keys: dict[str, Any] = {"label": {"column": "accepted"}}
+    random = np.random.default_rng(seed)
+    if "amount" in outcome:
+        sizes = random.lognormal(5, 1, len(rows))[rows.index]  # A customer's rows have one index.
+        rows["accepted"] = (rows.accepted * sizes + 1000 * (outcome == "shifted amount")).round(2)
+        keys = {"outcome": {"column": "accepted", "resolution": "0.01"}}
+    if outcome == "weights":
+        rows["weight"] = random.choice([1, 4, 20], len(rows))
+        keys["weight_column"] = "weight"
+    return keys
+
+
+def evaluate_table(programs: list[Path], outcome: str, scenario: str, seed: int) -> tuple[str, list[bool]]:
     """Returns the notation, and whether each program refuses the table."""
     notation, rows = create_table(scenario, seed)
+    outcome_keys = transform_rows(rows, outcome, seed)
     with tempfile.TemporaryDirectory() as name:
         path = Path(name, "rows.csv" if seed % 3 == 0 else "rows.parquet")
         (rows.to_csv if path.suffix == ".csv" else rows.to_parquet)(path, index=False)
         job = {
             "input": {"paths": [str(path)], "filter": [{"column": "holdout", "op": "==", "value": 0}]},
-            "label": {"column": "accepted"},
+            **outcome_keys,
             "treatment": {"column": "offer", "values": sorted(set(rows.offer.tolist())), "check_balance": False},
             "features": ["income"],
             "min_treatment_rows": 1,
@@ -97,7 +113,7 @@ def evaluate_table(programs: list[Path], scenario: str, seed: int) -> tuple[str,
         for program in programs:
             run_program(program, "run", "job.json", "--output=policy.json").check_returncode()
             process = run_program(program, "evaluate", "policy.json", str(path), "--filter=holdout == 1")
-            refusals.append("cannot estimate uplift" in process.stderr)
+            refusals.append("cannot estimate" in process.stderr)
             if not refusals[-1]:
                 process.check_returncode()
         return notation, refusals
@@ -107,6 +123,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--program", type=Path, nargs="+", required=True)
     parser.add_argument("--scenario", choices=SCENARIOS, nargs="+", default=SCENARIOS)
+    parser.add_argument("--outcome", choices=["label", "amount", "shifted amount", "weights"], default="label")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=50)
     parser.add_argument("--jobs", type=int, default=4)
@@ -114,7 +131,7 @@ def main() -> None:
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
     for scenario in options.scenario:
         with ThreadPoolExecutor(options.jobs) as executor:
-            results = list(executor.map(evaluate_table, [options.program] * len(seeds), [scenario] * len(seeds), seeds))
+            results = list(executor.map(partial(evaluate_table, options.program, options.outcome, scenario), seeds))
         for index, program in enumerate(options.program):
             count = sum(refusals[index] for _, refusals in results)
             errors = Counter(

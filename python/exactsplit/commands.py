@@ -20,9 +20,10 @@ InputArgument = Any
 
 WARNINGS_BY_TRAINING_OVERLAP = {
     "identical_counts": "the evaluated rows match the training counts, so the estimates are optimistic",
+    "similar_counts": "the evaluated rows nearly match the training counts, so the estimates are optimistic",
     "shared_files": "the evaluated rows may include training rows, so the estimates may be optimistic",
     "replaced_files": "the evaluated files replaced the training files, so the estimates may be optimistic",
-    "hidden_files": "the training job is removed or hidden, so the estimates may be optimistic",
+    "hidden_files": "the training job was removed, so the estimates may be optimistic",
     "disjoint_filters": "the evaluated rows are not verified as a holdout: the policy's filter does not select the "
     "training rows from data, so the estimates may be optimistic",
 }

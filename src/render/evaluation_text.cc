@@ -119,14 +119,15 @@ std::string describe_evaluated_rows(const EvaluationView& evaluation) {
 std::string describe_training_overlap(const std::string& overlap) {
   if (overlap == "none") return "are a holdout: the input has the training rows, and the filter excludes them";
   if (overlap == "hidden_files") {
-    return "cannot be compared with the training files, because the training job was removed or the token may not see "
-           "it";
+    return "cannot be compared with the training files, because the training job was removed";
   }
   if (overlap == "disjoint_filters") {
     return "are not verified as a holdout: the policy's filter does not select the training rows from this input, so "
            "the estimates may be optimistic";
   }
   if (overlap == "identical_counts") return "match the training counts, so the estimates are optimistic";
+  if (overlap == "similar_counts")
+    return "are closer to the training counts than new rows can be, so the estimates are optimistic";
   if (overlap == "shared_files") return "include training files, so the estimates are optimistic";
   if (overlap == "replaced_files") {
     return "are in files that replaced the training files, so the estimates are optimistic if a compaction or rewrite "

@@ -225,4 +225,4 @@ def test_improvement_test_is_refused_after_training_job_is_removed(deployment, t
     assert run_gc(deployment, worker, kinds=["succeeded-jobs"])["succeeded-jobs"] == 2
     arguments = [*paths, min(Path(job["input"]["paths"][0]).iterdir()), "--require-improvement"]
     process = run_command("diff", *arguments, "--cluster", worker.address, exit_code=2, env=deployment.environment)
-    assert "the training job was removed" in process.stderr
+    assert "include training files" in process.stderr

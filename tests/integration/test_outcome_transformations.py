@@ -88,7 +88,7 @@ def test_each_command_keeps_its_verdict(cluster, tmp_path, scenario, transformat
     check_evaluations(cluster, job_path, evaluation_text)
 
 
-@pytest.mark.parametrize("transformation", [None, "amount", "shifted amount"])
+@pytest.mark.parametrize("transformation", [None, *TRANSFORMATIONS])
 def test_accepts_dependence_that_moves_no_uplift(cluster, tmp_path, transformation):
     job = JOB | {"tree": {"max_depth": 0}}
     job_path = write_rows(tmp_path, job, create_confounded_feature(0), transformation)

@@ -340,7 +340,7 @@ def test_checks_of_policy_do_not_pass_for_token_that_sees_less(add_user, alice, 
     paths["new"].write_text(json.dumps(policy))
     training_file = min(Path(job["input"]["paths"][0]).iterdir())
     process = other.run_command("diff", paths["old"], paths["new"], training_file, "--require-improvement", exit_code=2)
-    assert "the token may not see it" in process.stderr
+    assert "include training files" in process.stderr
 
     policy["nodes"][0]["split"]["threshold"] = "0.1234567"
     paths["edited"].write_text(json.dumps(policy))

@@ -182,17 +182,20 @@ class SumSearch(Search):
                 d, h = totals[:, 2] / shares, shares**2 / variances
                 term = sum(h * d * d) - sum(h * d) ** 2 / sum(h)
                 excess += Fraction(math.floor(term * 2**16), 2**16) - 2 * (len(root) - 1) * self.design_effect
-        is_refused = excess > 0 and (has_weights(self.settings) or self.has_biased_uplift(groups, rows))
+        is_refused = excess > 0 and (
+            "propensity_column" in self.settings["treatment"] or self.has_biased_uplift(groups, rows)
+        )
         return excess if is_refused else Fraction(0)
 
     def has_biased_uplift(self, groups: np.ndarray, rows: np.ndarray) -> bool:
-        """The second condition of the confounding check, for rows without weights."""
+        """The second condition of the confounding check."""
         totals = self.sum_groups(groups, groups.max() + 1, rows)
         totals = totals[totals[:, :, 2].sum(1) > 0]
-        row_counts, pooled = totals[:, :, 2].sum(0) * Fraction(1), totals.sum((0, 1))
-        predicted_means = [compute_mean(group.sum(0)) for group in totals] @ totals[:, :, 2] / row_counts
-        variance = self.design_effect * (Fraction(pooled[6], pooled[2]) - compute_mean(pooled) ** 2)
-        return any((predicted_means - predicted_means[0]) ** 2 > variance * (1 / row_counts + 1 / row_counts[0]))
+        weights, pooled = totals[:, :, 2].sum(0) * Fraction(1), totals.sum((0, 1))
+        predicted_means = [compute_mean(group.sum(0)) for group in totals] @ totals[:, :, 2] / weights
+        mean, (a, _, b, c) = compute_mean(pooled), pooled[3:]
+        variances = self.design_effect * (c - 2 * mean * b + mean**2 * a) / a * totals[:, :, 3].sum(0) / weights**2
+        return any((predicted_means - predicted_means[0]) ** 2 > variances + variances[0])
 
     def check_balance(self, column_name: str, selected: np.ndarray, total: np.ndarray) -> None:
         if not has_weights(self.settings):

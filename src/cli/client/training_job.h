@@ -14,9 +14,7 @@ void check_policy_against_store(ClusterClient& client, const Policy& policy);
 nlohmann::json get_job_of_policy(ClusterClient& client, const Policy& policy);
 
 // Compares the input of the finished job with this `status` with that of each job whose result is `policy`. Returns the
-// "training_overlap": "shared_files" if they read one file, or else "replaced_files" if an input path covers the
-// location of a training file, whose rows a compaction may have kept, or else "hidden_files" if the client cannot read
-// such a job, or else "unknown".
+// "training_overlap": one of the three that end in "_files", or "unknown".
 std::string compare_training_files(ClusterClient& client, const nlohmann::json& status, const Policy& policy);
 
 }  // namespace exactsplit

@@ -20,8 +20,7 @@ struct DiffOptions : RoutingOptions {
 
 bool may_have_training_rows(const nlohmann::json& result) {
   const nlohmann::json& overlap = result.at("training_overlap");
-  return overlap == "identical_counts" || overlap == "shared_files" || overlap == "replaced_files" ||
-         overlap == "hidden_files";
+  return overlap != "none" && overlap != "disjoint_filters" && overlap != "unknown";
 }
 
 nlohmann::json compare_values(const DiffOptions& options, JobRequest request, const Policy& old_policy,
@@ -51,7 +50,7 @@ void require_improvement(const nlohmann::json& result) {
     const std::string overlap = result.at("training_overlap");
     throw_refused("cannot test for an improvement: for the new policy, the rows {}; {}",
                   describe_training_overlap(overlap),
-                  overlap == "hidden_files" ? "use the token of its user or an admin, or train again"
+                  overlap == "hidden_files" ? "train the policy again"
                                             : "select a holdout with --filter, or pass a path that has only new rows");
   }
   if (result.at("is_improvement") == true) return;

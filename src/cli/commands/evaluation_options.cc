@@ -55,7 +55,10 @@ void BalanceCheckOption::update_request(const Policy& policy, JobRequest& reques
 std::string refine_training_overlap(ClusterClient& client, const RoutingOptions& options, const JobRequest& request,
                                     const nlohmann::json& status, const Policy& policy,
                                     const std::string& job_overlap) {
-  if (job_overlap == "unknown") return compare_training_files(client, status, policy);
+  if (job_overlap == "unknown" || job_overlap == "similar_counts") {
+    const std::string file_overlap = compare_training_files(client, status, policy);
+    return file_overlap == "unknown" ? job_overlap : file_overlap;
+  }
   if (job_overlap == "disjoint_filters" && contains_training_rows(client, options, policy, request.job.at("input"))) {
     return "none";
   }

@@ -57,8 +57,8 @@ std::vector<std::string> list_class_values(const nlohmann::json& values, const s
   for (const auto& [value, row_count] : row_counts) fmt::println(stderr, "  {:?}: {} rows", value, row_count);
   const bool is_truncated = values.size() == UnknownValues::kMaxValueCount;
   if (row_counts.contains("")) {
-    throw_refused("{} is missing in {} rows; correct them, or exclude them with --filter", column_description,
-                  row_counts.at(""));
+    throw_refused("{} is missing in {} rows; correct them, or use --filter to select a period in which all are known",
+                  column_description, row_counts.at(""));
   }
   const auto keys = std::views::keys(row_counts);
   std::vector<std::string> names(keys.begin(), keys.end());

@@ -6,7 +6,7 @@
 #include "jobs/checks/byte_groupings.h"
 #include "jobs/checks/weight_check_step.h"
 #include "model/job.h"
-#include "scoring/randomization/confounding.h"
+#include "scoring/randomization/allocation_check.h"
 #include "step/known_results.h"
 
 namespace exactsplit {
@@ -27,7 +27,8 @@ class ByteCheckStep final : public Step {
         findings_(findings),
         progress_(progress),
         has_weights_(context.job->settings.has_weights()),
-        code_count_(scan.totals.size() / (has_weights_ ? scan.check.levels.get_level_count() : 1)),
+        weight_codes_(context.job->settings, scan.check.levels),
+        code_count_(weight_codes_.convert_row_code(scan.totals.size())),
         counter_count_(code_count_ * (has_weights_ ? kWeightCounterCount : 1)) {
     const uint32_t max_position_count = ByteGroupings::get_max_position_count(counter_count_);
     for (const uint32_t index : context.dataset->sort_by_storage_order(scan.check.column_names)) {
@@ -61,14 +62,13 @@ class ByteCheckStep final : public Step {
       return encode_counters(counter.take_counters());
     }
     const auto weights = ColumnScan::get_row_weights(context_, shard);
-    const auto level_count = static_cast<uint16_t>(scan_.check.levels.get_level_count());
-    std::vector<uint16_t> treatment_codes(codes->size());
+    std::vector<uint16_t> tallied_codes(codes->size());
     Counters totals(counter_count_ + kWeightCounterCount);
     for (size_t row = 0; row < codes->size(); ++row) {
-      treatment_codes[row] = (*codes)[row] / level_count;
-      add_weight_counters((*weights)[row], &totals[treatment_codes[row] * kWeightCounterCount]);
+      tallied_codes[row] = weight_codes_.convert_row_code((*codes)[row]);
+      add_weight_counters((*weights)[row], &totals[tallied_codes[row] * kWeightCounterCount]);
     }
-    tally.set_rows(treatment_codes, *weights);
+    tally.set_rows(tallied_codes, *weights);
     tally_shard(context_, name, shard, tally);
     Counters counters = counter.take_counters();
     counters.insert(counters.end(), totals.begin(), totals.end() - kWeightCounterCount);
@@ -114,15 +114,12 @@ class ByteCheckStep final : public Step {
   };
 
   // With weights, it is 1 for any imbalance.
-  [[nodiscard]] double compute_excess(std::span<const ClassCounts> groups) const {
+  [[nodiscard]] double compute_excess(std::span<const ClassCounts> groups, bool has_ranges) const {
     const Settings& settings = context_.job->settings;
-    if (!has_weights_) {
-      return compute_confounding_excess(groups, settings.treatment.design_effect, scan_.check.levels)
-          .value_or(0)
-          .get_d();
-    }
+    if (!has_weights_)
+      return compute_allocation_excess(groups, settings.treatment.design_effect, scan_.check.levels, has_ranges);
     std::vector<Totals> totals(groups.size());
-    std::ranges::transform(groups, totals.begin(), read_weight_counters);
+    std::ranges::transform(groups, totals.begin(), std::bind_front(&WeightCodes::read_counters, &weight_codes_));
     return are_weights_unbalanced(settings, totals) ? 1 : 0;
   }
 
@@ -131,6 +128,7 @@ class ByteCheckStep final : public Step {
   std::span<const ColumnFindings> findings_;
   ProgressRange progress_;
   bool has_weights_;
+  WeightCodes weight_codes_;
   size_t code_count_;
   size_t counter_count_;  // Of a group.
   std::vector<ByteTile> tiles_;

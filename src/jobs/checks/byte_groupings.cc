@@ -37,7 +37,7 @@ ByteGroupings::ByteGroupings(size_t counter_count, Range positions, std::span<co
 
 uint32_t ByteGroupings::get_max_position_count(size_t counter_count) {
   const ByteGroupings ranges(counter_count, {0, 0});
-  return (kMaxTaskCounterCount - ranges.get_size()) / ranges.position_stride_;
+  return std::max<size_t>(1, (kMaxTaskCounterCount - ranges.get_size()) / ranges.position_stride_);
 }
 
 template <bool kCountsLastBytes>
@@ -78,8 +78,7 @@ void ByteGroupings::count_range(std::string_view text, std::span<const CodeCount
 }
 
 double ByteGroupings::compute_max_excess(std::span<const uint64_t> counters, size_t counter_index, CountSpan totals,
-                                         const std::function<double(std::span<const ClassCounts>)>& compute_excess,
-                                         bool checks_prefixes) const {
+                                         const GroupingCheck& compute_excess, bool checks_prefixes) const {
   double max_excess = 0;
   const auto check_grouping = [&](size_t offset, size_t group_count) {
     std::vector<ClassCounts> groups = {{totals.begin(), totals.end()}};
@@ -89,7 +88,7 @@ double ByteGroupings::compute_max_excess(std::span<const uint64_t> counters, siz
       std::ranges::transform(groups.front(), counts, groups.front().begin(), std::minus());
       groups.emplace_back(counts.begin(), counts.end());
     }
-    max_excess = std::max(max_excess, compute_excess(groups));
+    max_excess = std::max(max_excess, compute_excess(groups, offset == get_range_offset()));
   };
   const size_t byte_counter_count = byte_group_count_ * counter_count_;
   for (size_t offset = 0; offset < get_range_offset(); offset += position_stride_) {

@@ -20,6 +20,9 @@ inline constexpr uint32_t kMaxCheckedByteCount = 32;
 // nanoseconds follow, unless all that remains is 0.
 inline constexpr uint64_t kMaxSpelledTimeBytes = 24;
 
+// Returns the excess of the groups of one grouping, or 0. `has_ranges` tells whether they are ordered ranges.
+using GroupingCheck = std::function<double(std::span<const ClassCounts> groups, bool has_ranges)>;
+
 // Arranges the counters of three groupings for each byte position: by the byte at that distance from the start, by the
 // one at that distance from the end, and by a hash of the prefix that ends there. The positions that begin at 0 also
 // have the grouping by ranges of whole texts. Thread-safe.
@@ -43,8 +46,7 @@ class ByteGroupings {
   // Returns the greatest result of `compute_excess` for the groups of a grouping. The counters of one stratum begin at
   // `counter_index`, and `totals` are those of all of its rows. Those whose text ends before a position are one group.
   [[nodiscard]] double compute_max_excess(std::span<const uint64_t> counters, size_t counter_index, CountSpan totals,
-                                          const std::function<double(std::span<const ClassCounts>)>& compute_excess,
-                                          bool checks_prefixes) const;
+                                          const GroupingCheck& compute_excess, bool checks_prefixes) const;
 
  private:
   [[nodiscard]] size_t get_range_offset() const { return positions_.size() * position_stride_; }

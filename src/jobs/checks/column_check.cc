@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "model/job.h"
-#include "scoring/randomization/confounding.h"
+#include "scoring/class_counts.h"
 #include "shard/row_strata.h"
 
 namespace exactsplit {
@@ -34,18 +34,6 @@ std::vector<KeyBin> ColumnCheck::select_stratum_bins(std::span<const KeyBin> bin
     if (count_rows(counts) > 0) stratum_bins.push_back({bin.first_key, {counts.begin(), counts.end()}});
   }
   return stratum_bins;
-}
-
-// Few ranges reveal a gradual imbalance, and single bins one in a few values.
-std::vector<ClassCounts> find_confounded_grouping(const std::vector<KeyBin>& bins, const Rational& design_effect,
-                                                  const OutcomeLevels& levels, size_t max_group_count) {
-  for (std::vector<KeyBin> grouping : {merge_into_ranges(bins, kCheckedRangeCount), bins}) {
-    if (grouping.size() > max_group_count) continue;
-    std::vector<ClassCounts> groups(grouping.size());
-    std::ranges::transform(grouping, groups.begin(), [](KeyBin& bin) { return std::move(bin.counters); });
-    if (compute_confounding_excess(groups, design_effect, levels)) return groups;
-  }
-  return {};
 }
 
 }  // namespace exactsplit

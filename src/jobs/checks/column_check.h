@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "common/rational.h"
 #include "jobs/inspect/cell_key_histogram.h"
 #include "scoring/randomization/outcome_levels.h"
 #include "step/job_context.h"
@@ -31,11 +30,5 @@ struct ColumnCheck {
   // Returns those of the `bins` of a histogram that have rows of the stratum, with only its level counts.
   [[nodiscard]] std::vector<KeyBin> select_stratum_bins(std::span<const KeyBin> bins, size_t stratum_index) const;
 };
-
-// Returns the counters of the first confounded grouping of the `bins` of one stratum: their ranges, and then the bins
-// themselves. Skips a grouping with more than `max_group_count` groups. Returns nothing if none is confounded.
-std::vector<std::vector<uint64_t>> find_confounded_grouping(const std::vector<KeyBin>& bins,
-                                                            const Rational& design_effect, const OutcomeLevels& levels,
-                                                            size_t max_group_count = SIZE_MAX);
 
 }  // namespace exactsplit

@@ -15,6 +15,7 @@
 #include "jobs/policy/row_chunks.h"
 #include "jobs/reuse/cached_step.h"
 #include "model/job.h"
+#include "scoring/randomization/allocation_check.h"
 #include "scoring/randomization/confounding.h"
 #include "shard/amount_reader.h"
 #include "shard/row_classes.h"
@@ -255,18 +256,33 @@ class ColumnScanStep final : public Step {
             .has_large_numbers = summary.forms.has_large_numbers()};
   }
 
-  void check_bins(const std::string& column_name, const std::vector<KeyBin>& bins, ColumnFindings& findings) const {
+  // Returns the excess of the first confounded grouping of the `bins` of one stratum, or 0. Few ranges reveal a gradual
+  // imbalance, and single bins one in a few values.
+  [[nodiscard]] double compute_excess(const std::vector<KeyBin>& bins, bool is_randomization_unit) const {
     const Rational& design_effect = context_.job->settings.treatment.design_effect;
     const OutcomeLevels& levels = scan_.check.levels;
+    for (const bool has_ranges : {true, false}) {
+      std::vector<ClassCounts> groups;
+      for (const KeyBin& bin : has_ranges ? merge_into_ranges(bins, kCheckedRangeCount) : bins)
+        groups.push_back(bin.counters);
+      double excess = 0;
+      if (scan_.is_training) {
+        excess = compute_confounding_excess(groups, design_effect, levels).value_or(0).get_d();
+      } else if (!is_randomization_unit || groups.size() <= kMaxCoarseGroupCount) {
+        excess = compute_allocation_excess(groups, design_effect, levels, has_ranges);
+      }
+      if (excess > 0) return excess;
+    }
+    return 0;
+  }
+
+  void check_bins(const std::string& column_name, const std::vector<KeyBin>& bins, ColumnFindings& findings) const {
     for (uint32_t stratum_index = 0; stratum_index < scan_.check.strata.size(); ++stratum_index) {
       std::vector<KeyBin> stratum_bins = scan_.check.select_stratum_bins(bins, stratum_index);
-      const std::vector<ClassCounts> groups = find_confounded_grouping(
-          stratum_bins, design_effect, levels,
-          findings.is_randomization_unit && !scan_.is_training ? kMaxCoarseGroupCount : SIZE_MAX);
-      if (groups.empty()) continue;
-      for (KeyBin& bin : stratum_bins) bin.counters = levels.convert_to_classes(bin.counters);
+      findings.excess = compute_excess(stratum_bins, findings.is_randomization_unit);
+      if (!findings.is_confounded()) continue;
+      for (KeyBin& bin : stratum_bins) bin.counters = scan_.check.levels.convert_to_classes(bin.counters);
       const RangeAdvice advice = find_constant_allocation(column_name, stratum_bins);
-      findings.excess = compute_confounding_excess(groups, design_effect, levels).value().get_d();
       findings.stratum_index = stratum_index;
       findings.has_times = advice.has_times;
       findings.range = advice.range;

@@ -18,13 +18,12 @@
 namespace exactsplit {
 namespace {
 
+constexpr size_t kMinBinCount = 4;
 constexpr size_t kMaxCounterCount = size_t{1} << 18;
 
-// Adds each row whose code is not that of the skipped rows.
-void add_weights(std::span<const CellKey> keys, const uint16_t* codes, const ColumnScan& scan, const uint32_t* weights,
-                 CellKeyHistogram& histogram) {
-  const size_t skipped_code = scan.totals.size();
-  const auto level_count = static_cast<uint16_t>(scan.check.levels.get_level_count());
+// Adds each row whose code is not `skipped_code`.
+void add_weights(std::span<const CellKey> keys, const uint16_t* codes, size_t skipped_code,
+                 const WeightCodes& weight_codes, const uint32_t* weights, CellKeyHistogram& histogram) {
   // Selects without a branch, because a holdout's rows are unpredictable.
   std::array<CellKey, kMaxCellKeyBatchRows> counted_keys;
   std::array<uint16_t, kMaxCellKeyBatchRows> rows;
@@ -35,7 +34,8 @@ void add_weights(std::span<const CellKey> keys, const uint16_t* codes, const Col
     row_count += codes[row] != skipped_code;
   }
   histogram.visit_counters({counted_keys.data(), row_count}, [&](size_t index, uint64_t* counters) {
-    add_weight_counters(weights[rows[index]], counters + codes[rows[index]] / level_count * kWeightCounterCount);
+    add_weight_counters(weights[rows[index]],
+                        counters + weight_codes.convert_row_code(codes[rows[index]]) * kWeightCounterCount);
   });
 }
 
@@ -53,7 +53,8 @@ class WeightCheckStep final : public Step {
         check_(scan.check),
         findings_(findings),
         progress_(progress),
-        treatment_count_(context.job->settings.get_treatment_count()),
+        weight_codes_(context.job->settings, scan.check.levels),
+        counter_count_(weight_codes_.convert_row_code(scan.totals.size()) * kWeightCounterCount),
         column_indices_(context.dataset->sort_by_storage_order(check_.column_names)) {}
 
   [[nodiscard]] StepLayout get_layout() const override {
@@ -68,7 +69,7 @@ class WeightCheckStep final : public Step {
     const auto weights = ColumnScan::get_row_weights(context_, shard);
     CellKeyHistogram histogram = create_histogram();
     const auto count_keys = [&](uint64_t offset, std::span<const CellKey> keys) {
-      add_weights(keys, &(*codes)[offset], scan_, &(*weights)[offset], histogram);
+      add_weights(keys, &(*codes)[offset], scan_.totals.size(), weight_codes_, &(*weights)[offset], histogram);
     };
     read_cell_keys(*context_.dataset, check_.column_names[column_indices_[task.tile_index]], shard,
                    ignore_filtered_rows(context_, shard, shard), count_keys);
@@ -97,8 +98,8 @@ class WeightCheckStep final : public Step {
 
  private:
   [[nodiscard]] CellKeyHistogram create_histogram() const {
-    const size_t counter_count = check_.strata.size() * treatment_count_ * kWeightCounterCount;
-    return {counter_count, std::min(CellKeyHistogram::kMaxBinCount, kMaxCounterCount / counter_count)};
+    return {counter_count_,
+            std::clamp(kMaxCounterCount / counter_count_, kMinBinCount, CellKeyHistogram::kMaxBinCount)};
   }
 
   [[nodiscard]] CellKeyHistogram sum_partials(std::span<const ByteView> partials) const {
@@ -108,8 +109,8 @@ class WeightCheckStep final : public Step {
   }
 
   [[nodiscard]] Totals read_totals(const KeyBin& bin, size_t stratum_index) const {
-    const size_t stratum_size = treatment_count_ * kWeightCounterCount;
-    return read_weight_counters(std::span(bin.counters).subspan(stratum_index * stratum_size, stratum_size));
+    const size_t stratum_size = counter_count_ / check_.strata.size();
+    return weight_codes_.read_counters(std::span(bin.counters).subspan(stratum_index * stratum_size, stratum_size));
   }
 
   // Few ranges reveal a gradual imbalance, and single bins one in a few values.
@@ -142,7 +143,8 @@ class WeightCheckStep final : public Step {
   const ColumnCheck& check_;
   std::span<const ColumnFindings> findings_;
   ProgressRange progress_;
-  size_t treatment_count_;
+  WeightCodes weight_codes_;
+  size_t counter_count_;                  // Of a bin.
   std::vector<uint32_t> column_indices_;  // By tile.
 };
 

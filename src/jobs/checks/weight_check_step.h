@@ -11,8 +11,7 @@
 // The propensity check of docs/amounts.md on the rows of an evaluation with sums. Thread-safe.
 namespace exactsplit {
 
-// Returns whether the treatments' weights depend on the `groups` of one stratum. It reads only n, W and A, of the
-// treatments that have rows.
+// Returns whether the treatments' weights depend on the `groups` of one stratum. It ignores treatments without rows.
 bool are_weights_unbalanced(const Settings& settings, const std::vector<Totals>& groups);
 
 // Throws kRefused. `grouping` is a text such as `column "age"`.

@@ -25,7 +25,7 @@ namespace {
 enum CellCounter : uint8_t { kCertainRowCount, kSamplingWeight, kWeightCounters };
 constexpr size_t kCellCounterCount = kWeightCounters + kWeightCounterCount;
 
-Totals read_totals(const uint64_t* counters) { return read_weight_counters({counters, kWeightCounterCount}); }
+Totals read_totals(const uint64_t* counters) { return {{counters[0], 0}, {read_weight_sums(counters)}}; }
 
 // Counter 0 has the rows with an imprecise weight. With propensities, the cells and then the histograms follow.
 struct CounterLayout {

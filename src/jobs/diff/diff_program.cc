@@ -21,7 +21,7 @@ constexpr uint64_t kMaxCounterCount = uint64_t{1} << 22;
 
 // The counters begin with these two. A matrix of old by new decision follows for the tree, and for each cutoff.
 // With "value", those of ValueDifference or MomentDifference follow for the same decisions, and then those of each
-// PolicyCounter.
+// policy: of its PolicyCounter, and with sums its moments.
 constexpr size_t kRowCountIndex = 0;
 constexpr size_t kChangedRowCountIndex = 1;
 constexpr size_t kFirstMatrixIndex = 2;
@@ -50,6 +50,9 @@ struct DiffParameters {
   [[nodiscard]] size_t count_difference_counters() const {
     return row_settings.sums ? MomentDifference(get_base_policy(), row_settings).get_counter_count()
                              : ValueDifference(get_base_policy(), row_settings).get_counter_count();
+  }
+  [[nodiscard]] size_t count_moments(const Policy& policy) const {
+    return row_settings.sums ? count_policy_moment_counters(policy) : 0;
   }
   // Returns whether a policy has the cutoff with an objective other than `uplift`, so that it assigns no treatments.
   [[nodiscard]] bool has_other_objective(const std::string& name) const {
@@ -87,7 +90,8 @@ DiffParameters parse_parameters(const Json& document) {
   if (parameters.has_value) {
     counter_count += matrix_count * parameters.count_difference_counters() +
                      PolicyCounter::compute_max_counter_count(parameters.old_policy, 1) +
-                     PolicyCounter::compute_max_counter_count(parameters.new_policy, 1);
+                     PolicyCounter::compute_max_counter_count(parameters.new_policy, 1) +
+                     parameters.count_moments(parameters.old_policy) + parameters.count_moments(parameters.new_policy);
   }
   if (counter_count > kMaxCounterCount) {
     throw_refused("cannot compare the policies: their cutoffs and treatments need {} counters, expected at most {}",
@@ -195,8 +199,9 @@ class DiffProgram final : public LabeledProgram {
     result.update(details);
     if (parameters_.has_value) {
       result.update(checks_);
-      result["is_improvement"] =
-          result.at("value_difference").at("lower") > 0 && checks_.at("training_overlap") != "identical_counts";
+      result["is_improvement"] = result.at("value_difference").at("lower") > 0 &&
+                                 checks_.at("training_overlap") != "identical_counts" &&
+                                 checks_.at("training_overlap") != "similar_counts";
     }
     return {result.dump() + "\n", details};
   }
@@ -215,7 +220,8 @@ class DiffProgram final : public LabeledProgram {
     return get_difference_offset(1 + parameters_.cutoff_names.size());
   }
   [[nodiscard]] size_t get_new_policy_offset() const {
-    return get_old_policy_offset() + old_decider_.get_counter().get_counter_count();
+    return get_old_policy_offset() + old_decider_.get_counter().get_counter_count() +
+           parameters_.count_moments(parameters_.old_policy);
   }
 
   [[nodiscard]] Counters count_shard(RowRange shard) const {
@@ -231,7 +237,8 @@ class DiffProgram final : public LabeledProgram {
     }
     std::ranges::move(parameters_.row_settings.list_summed_columns(), std::back_inserter(column_names));
     const auto classes = get_row_classes(context_, shard);
-    const size_t counter_count = get_new_policy_offset() + new_decider_.get_counter().get_counter_count();
+    const size_t counter_count = get_new_policy_offset() + new_decider_.get_counter().get_counter_count() +
+                                 parameters_.count_moments(parameters_.new_policy);
     return sum_chunk_counters(context_, shard, column_names, counter_count, [&](RowRange rows, Counters& counters) {
       count_chunk(rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()), counters);
     });
@@ -283,25 +290,39 @@ class DiffProgram final : public LabeledProgram {
     counters[kRowCountIndex] = offsets.size();
     counters[kChangedRowCountIndex] = std::ranges::count(is_changed, 1);
     if (!parameters_.has_value) return;
-    old_decider_.get_counter().count_chunk(old_decider_.get_dataset(), rows, classes, old_leaves,
-                                           counters.subspan(get_old_policy_offset()));
-    new_decider_.get_counter().count_chunk(new_decider_.get_dataset(), rows, classes, new_leaves,
-                                           counters.subspan(get_new_policy_offset()));
+    const auto count_policy = [&](const Policy& policy, const PolicyDecider& decider, std::span<const uint32_t> leaves,
+                                  std::span<uint64_t> policy_counters) {
+      const PolicyCounter& counter = decider.get_counter();
+      counter.count_chunk(decider.get_dataset(), rows, classes, leaves, policy_counters);
+      if (!chunk) return;
+      std::ranges::copy(
+          count_chunk_moments(policy, counter.get_router(), decider.get_dataset(), {rows, classes, leaves}, *chunk),
+          policy_counters.subspan(counter.get_counter_count()).begin());
+    };
+    count_policy(parameters_.old_policy, old_decider_, old_leaves, counters.subspan(get_old_policy_offset()));
+    count_policy(parameters_.new_policy, new_decider_, new_leaves, counters.subspan(get_new_policy_offset()));
   }
 
   // Checks the policy's leaves and selections for confounding, and returns its training overlap.
   [[nodiscard]] const char* check_policy(const Policy& policy, const PolicyDecider& decider,
                                          size_t counter_offset) const {
-    const DecisionCounts counts =
-        decider.get_counter().get_decision_counts(std::span(counters_).subspan(counter_offset));
-    if (moment_difference_) {
-      check_leaf_support(policy, parameters_.row_settings, counts);
-    } else if (parameters_.checks_balance &&
-               policy.settings.treatment.strata == context_.job->settings.treatment.strata) {
-      // If only the other policy has strata, the leaves of this one mix rows with different treatment shares.
-      check_decision_balance(policy, counts, parameters_.row_settings.treatment.design_effect);
+    const Settings& settings = parameters_.row_settings;
+    const PolicyCounter& counter = decider.get_counter();
+    const CountSpan counters = std::span(counters_).subspan(counter_offset);
+    const DecisionCounts counts = counter.get_decision_counts(counters);
+    const std::vector<GroupMoments> moments =
+        decode_moments(counters.subspan(counter.get_counter_count(), parameters_.count_moments(policy)),
+                       settings.get_treatment_count());
+    if (settings.sums) check_leaf_support(policy, settings, counts);
+    // If only the other policy has strata, the leaves of this one mix rows with different treatment shares.
+    if (parameters_.checks_balance && policy.settings.treatment.strata == settings.treatment.strata) {
+      if (settings.sums) {
+        check_decision_weights(policy, settings, counter.get_router(), moments);
+      } else {
+        check_decision_balance(policy, counts, settings.treatment.design_effect);
+      }
     }
-    return classify_training_overlap(policy, decider.get_counter().get_router(), counts);
+    return check_training_overlap(policy, counts, moments);
   }
 
   [[nodiscard]] Json describe_changes(size_t matrix_index, bool has_value) const {

@@ -116,7 +116,7 @@ class EvaluateProgram final : public LabeledProgram {
   JobOutput build_output() override {
     const Policy& policy = parameters_.policy;
     const DecisionCounts counts = counter_->get_decision_counts(counters_);
-    const char* training_overlap = classify_training_overlap(policy, counter_->get_router(), counts);
+    const char* training_overlap = check_training_overlap(policy, counts, moments_);
     const nlohmann::json details = {{"row_count", totals_.row_count},
                                     {"filtered_row_count", totals_.filtered_row_count},
                                     {"policy", compute_sha256(encode_policy(policy))}};
@@ -250,9 +250,8 @@ void validate_evaluate_request(const nlohmann::json& parameters, const Job& /*jo
   const bool has_curves = parsed.has_curves;
   if (parsed.settings.sums) check_summed_evaluation(parsed);
   const uint64_t counter_count =
-      parsed.settings.sums
-          ? count_moment_counters(policy.nodes.size() + policy.cutoffs.size(), policy.settings.get_treatment_count())
-          : PolicyCounter::compute_max_counter_count(policy, has_curves ? kPercentileCount : 1);
+      parsed.settings.sums ? count_policy_moment_counters(policy)
+                           : PolicyCounter::compute_max_counter_count(policy, has_curves ? kPercentileCount : 1);
   const size_t curve_count = has_curves ? policy.cutoffs.size() : 0;
   if (counter_count > kMaxCounterCount || curve_count > kMaxCurveCount) {
     throw_refused(

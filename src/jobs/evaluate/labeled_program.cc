@@ -2,31 +2,16 @@
 
 #include <fmt/ranges.h>
 
-#include "jobs/checks/disjoint_filters.h"
 #include "jobs/checks/weight_validation.h"
 #include "jobs/evaluate/interval_estimate.h"
 #include "jobs/evaluate/row_roles.h"
+#include "jobs/evaluate/training_overlap.h"
 #include "jobs/inspect/schema_step.h"
 #include "jobs/validation/subject_step.h"
 #include "model/job.h"
 #include "model/json_field.h"
 
 namespace exactsplit {
-namespace {
-
-// Ignores the labels, which an outcome may have replaced.
-bool has_training_treatments(const Policy& policy, const DecisionCounts& counts) {
-  for (size_t index = 0; index < policy.nodes.size(); ++index) {
-    const PolicyNode& node = policy.nodes[index];
-    for (uint32_t treatment = 0; treatment < policy.settings.get_treatment_count() && !node.split; ++treatment) {
-      if (count_treatment_rows(node.counts, treatment) != count_treatment_rows(counts.leaves[index], treatment))
-        return false;
-    }
-  }
-  return true;
-}
-
-}  // namespace
 
 void LabeledProgram::adopt_policy_settings(const Settings& settings, const std::set<std::string>& numeric_columns,
                                            uint32_t max_bins) {
@@ -84,16 +69,13 @@ void LabeledProgram::add_balance_stages(SpellingVariants spelling_variants,
                      std::bind_front(&EvaluationBalance::apply_joint_decision, balance));
 }
 
-const char* LabeledProgram::classify_training_overlap(const Policy& policy, const PolicyRouter& router,
-                                                      const DecisionCounts& counts) const {
+const char* LabeledProgram::check_training_overlap(const Policy& policy, const DecisionCounts& counts,
+                                                   std::span<const GroupMoments> moments) const {
   if (counts.total != totals_.class_counts) {
     throw_internal("cannot evaluate the policy: the leaves have the counts {}, expected {}", counts.total,
                    totals_.class_counts);
   }
-  if (context_.job->settings.sums ? has_training_treatments(policy, counts)
-                                  : counts == get_training_counts(policy, router))
-    return "identical_counts";
-  return are_filters_disjoint(policy.settings, context_.job->settings) ? "disjoint_filters" : "unknown";
+  return classify_training_overlap(policy, context_.job->settings, counts, moments);
 }
 
 nlohmann::json LabeledProgram::describe_checks(bool checks_balance) const {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "jobs/checks/evaluation_balance.h"
+#include "jobs/evaluate/row_moments.h"
 #include "jobs/validation/validation_step.h"
 #include "step/staged_program.h"
 
@@ -28,10 +29,9 @@ class LabeledProgram : public StagedProgram {
   // whose value is estimated, with the newest last, and must outlive the program.
   void add_balance_stages(SpellingVariants spelling_variants, const std::vector<const Policy*>& policies);
 
-  // Returns the "training_overlap" of a policy that has these `counts` on the job's rows. Throws kInternal unless they
-  // add up to totals_.
-  [[nodiscard]] const char* classify_training_overlap(const Policy& policy, const PolicyRouter& router,
-                                                      const DecisionCounts& counts) const;
+  // Returns classify_training_overlap for the job's rows. Throws kInternal unless `counts` add up to totals_.
+  [[nodiscard]] const char* check_training_overlap(const Policy& policy, const DecisionCounts& counts,
+                                                   std::span<const GroupMoments> moments) const;
   // Returns the members "confidence_level" and "check_balance" of a result, its lists of columns, with sums its
   // "roles", and with subjects "subject_column" and "design_effect".
   [[nodiscard]] nlohmann::json describe_checks(bool checks_balance) const;

@@ -9,7 +9,6 @@
 #include "common/canonical_json.h"
 #include "jobs/checks/weight_check_step.h"
 #include "jobs/evaluate/moment_estimator.h"
-#include "jobs/evaluate/routed_chunks.h"
 #include "jobs/policy/decision_monitoring.h"
 #include "model/job.h"
 #include "render/rule_text.h"
@@ -176,26 +175,33 @@ Json describe_moment_values(const Policy& policy, const Settings& settings, std:
   return assignment.describe_values(settings, total);
 }
 
+Counters count_chunk_moments(const Policy& policy, const PolicyRouter& router, const Dataset& dataset,
+                             const RoutedChunk& routed, const ChunkMoments& chunk) {
+  const auto& [rows, classes, leaves] = routed;
+  const std::vector<uint32_t> offsets = list_unfiltered_offsets(classes);
+  std::vector groups(policy.nodes.size() + policy.cutoffs.size(), GroupMoments(policy.settings.get_treatment_count()));
+  for (const uint32_t offset : offsets) chunk.add_row(offset, groups[leaves[offset]]);
+  for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) {
+    const std::vector<ScoreResult> results = router.compare_scores(dataset, rows, classes, index, leaves);
+    for (const uint32_t offset : offsets) {
+      if (results[offset] == ScoreResult::kSelected)
+        chunk.add_row(offset, groups[policy.nodes.size() + router.get_rule_index(index, leaves[offset])]);
+    }
+  }
+  return encode_moments(groups);
+}
+
+uint64_t count_policy_moment_counters(const Policy& policy) {
+  return count_moment_counters(policy.nodes.size() + policy.cutoffs.size(), policy.settings.get_treatment_count());
+}
+
 Counters count_policy_moments(const JobContext& context, const Policy& policy, const PolicyRouter& router,
                               RowRange shard) {
-  const uint32_t treatment_count = policy.settings.get_treatment_count();
-  const size_t group_count = policy.nodes.size() + policy.cutoffs.size();
   const auto count_chunk = [&](const RoutedChunk& routed, Counters& counters) {
-    const auto& [rows, classes, leaves] = routed;
-    const std::vector<uint32_t> offsets = list_unfiltered_offsets(classes);
-    const ChunkMoments chunk(context, rows, classes);
-    std::vector groups(group_count, GroupMoments(treatment_count));
-    for (const uint32_t offset : offsets) chunk.add_row(offset, groups[leaves[offset]]);
-    for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) {
-      const std::vector<ScoreResult> results = router.compare_scores(*context.dataset, rows, classes, index, leaves);
-      for (const uint32_t offset : offsets) {
-        if (results[offset] == ScoreResult::kSelected)
-          chunk.add_row(offset, groups[policy.nodes.size() + router.get_rule_index(index, leaves[offset])]);
-      }
-    }
-    counters = encode_moments(groups);
+    counters = count_chunk_moments(policy, router, *context.dataset, routed,
+                                   ChunkMoments(context, routed.rows, routed.classes));
   };
-  return sum_routed_counters(context, router, shard, count_moment_counters(group_count, treatment_count), count_chunk,
+  return sum_routed_counters(context, router, shard, count_policy_moment_counters(policy), count_chunk,
                              context.job->settings.list_summed_columns());
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "jobs/evaluate/evaluation.h"
+#include "jobs/evaluate/routed_chunks.h"
 #include "jobs/evaluate/row_moments.h"
 #include "jobs/policy/decision_counts.h"
 
@@ -12,7 +13,10 @@
 // policy.cutoffs. Thread-safe.
 namespace exactsplit {
 
-// Returns the counters of the groups. Follows the validation step.
+uint64_t count_policy_moment_counters(const Policy& policy);
+// These return the counters of the groups, for one chunk and for a shard. They follow the validation step.
+Counters count_chunk_moments(const Policy& policy, const PolicyRouter& router, const Dataset& dataset,
+                             const RoutedChunk& routed, const ChunkMoments& chunk);
 Counters count_policy_moments(const JobContext& context, const Policy& policy, const PolicyRouter& router,
                               RowRange shard);
 

@@ -18,15 +18,25 @@ std::string get_policy_prefix(const std::string& counts_digest) {
   return fmt::format("{}policies/sha256={}/", kRetainedPrefix, counts_digest);
 }
 
+std::string get_entry_key(const std::string& counts_digest, const PolicyEntry& entry) {
+  return fmt::format("{}{},{}", get_policy_prefix(counts_digest), entry.digest, entry.job_id);
+}
+
 std::string get_interval_marker_prefix(const std::string& result_digest) {
   return fmt::format("{}matched_intervals/sha256={}/", kRetainedPrefix, result_digest);
 }
 
 }  // namespace
 
-void put_policy_entry(Store& store, const std::string& counts_digest, const PolicyEntry& entry) {
-  store.put_unconfirmed(fmt::format("{}{},{}", get_policy_prefix(counts_digest), entry.digest, entry.job_id),
-                        encode_object(""));
+void put_policy_entry(Store& store, const std::string& counts_digest, const PolicyEntry& entry,
+                      const std::optional<TrainingFiles>& files) {
+  store.put_unconfirmed(get_entry_key(counts_digest, entry), encode_object(files ? files->encode_files() : ""));
+}
+
+std::optional<TrainingFiles> read_training_files(Store& store, const std::string& counts_digest,
+                                                 const PolicyEntry& entry) {
+  const std::optional<Bytes> content = store.get(get_entry_key(counts_digest, entry));
+  return content && !content->empty() ? std::optional(TrainingFiles(*content)) : std::nullopt;
 }
 
 void mark_policy_search(Store& store, const std::string& counts_digest) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "jobs/policy/training_files.h"
 #include "scoring/policy/policy_check.h"
 
 // The store's index of the policies that its jobs computed, by compute_counts_digest. All functions block and throw as
@@ -12,7 +14,12 @@ namespace exactsplit {
 class Store;
 
 // The entry is durable after the store's next durable put, such as that of the job's outcome.
-void put_policy_entry(Store& store, const std::string& counts_digest, const PolicyEntry& entry);
+void put_policy_entry(Store& store, const std::string& counts_digest, const PolicyEntry& entry,
+                      const std::optional<TrainingFiles>& files = std::nullopt);
+
+// Returns the `files` of the entry. Those of release 0.6.0 and earlier have none.
+std::optional<TrainingFiles> read_training_files(Store& store, const std::string& counts_digest,
+                                                 const PolicyEntry& entry);
 
 // Records that all results of earlier releases with `counts_digest` have their entries.
 void mark_policy_search(Store& store, const std::string& counts_digest);

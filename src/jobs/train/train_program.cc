@@ -103,7 +103,10 @@ class TrainProgram final : public StagedProgram {
     const std::string counts_digest = compute_counts_digest(std::move(policy));
     JobOutput output;
     run_concurrently([&] { output = freezing_.build_output(); },
-                     [&] { put_policy_entry(*context_.store, counts_digest, entry); });
+                     [&] {
+                       put_policy_entry(*context_.store, counts_digest, entry,
+                                        TrainingFiles(context_.dataset->get_inventory(), job.input.is_replay));
+                     });
     output.result = std::move(result);
     fingerprint_->write_details(output.details);
     output.statistics = {{"passes", tree_->get_statistics().pass_count},

@@ -63,8 +63,8 @@ TreatmentSums pool_treatments(SumSpan sums) {
   return pooled;
 }
 
-Rational compute_mean(Int128 sum, Int128 row_count) {
-  return Rational(convert_to_integer(sum)) / convert_to_integer(row_count);
+Rational compute_mean(Int128 sum, Int128 weight) {
+  return Rational(convert_to_integer(sum)) / convert_to_integer(weight);
 }
 
 struct ConfoundingEntry {
@@ -107,21 +107,26 @@ bool has_biased_uplift(std::span<const Totals> groups, const Rational& design_ef
   for (const Totals& group : groups.subspan(1)) totals = add_totals(totals, group);
   const TreatmentSums pooled = pool_treatments(totals.sums);
   const Rational mean = compute_mean(pooled.amount, pooled.weight);
-  const Rational variance = design_effect * (compute_mean(pooled.squared_amount, pooled.weight) - mean * mean);
+  const Rational variance =
+      design_effect * (compute_mean(pooled.squared_amount, pooled.squared_weight) -
+                       2 * mean * compute_mean(pooled.cross_product, pooled.squared_weight) + mean * mean);
+  const auto compute_mean_variance = [&](uint32_t treatment) -> Rational {
+    const TreatmentSums& sums = totals.sums[treatment];
+    return variance * compute_mean(sums.squared_weight, sums.weight) / convert_to_integer(sums.weight);
+  };
   // Returns the mean that `treatment` would have if each group's mean were the same for all treatments.
   const auto predict_mean = [&](uint32_t treatment) -> Rational {
     const auto predict_sum = [&](const Totals& group) -> Rational {
       const TreatmentSums sums = pool_treatments(group.sums);
-      return compute_mean(sums.amount, sums.weight) * count_treatment_rows(group.counts, treatment);
+      return compute_mean(sums.amount, sums.weight) * convert_to_integer(group.sums[treatment].weight);
     };
-    return sum_terms(groups, predict_sum) / count_treatment_rows(totals.counts, treatment);
+    return sum_terms(groups, predict_sum) / convert_to_integer(totals.sums[treatment].weight);
   };
   const Rational control_mean = predict_mean(0);
   for (uint32_t treatment = 1; treatment < count_treatments(totals.counts); ++treatment) {
-    const uint64_t row_count = count_treatment_rows(totals.counts, treatment);
-    if (row_count == 0) continue;
+    if (totals.sums[treatment].weight == 0) continue;
     const Rational bias = predict_mean(treatment) - control_mean;
-    if (bias * bias > variance / row_count + variance / count_treatment_rows(totals.counts, 0)) return true;
+    if (bias * bias > compute_mean_variance(treatment) + compute_mean_variance(0)) return true;
   }
   return false;
 }

@@ -29,7 +29,7 @@ std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint32_
 std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_t> histogram);
 
 // Returns whether the treatments' distributions over `groups` move an uplift by more than its standard error. Each
-// group has rows and their sums, with the weight 1. Treatments without rows are ignored, and the control must have
+// group has rows and their sums. Treatments without rows are ignored, and the control must have
 // some.
 bool has_biased_uplift(std::span<const Totals> groups, const Rational& design_effect);
 

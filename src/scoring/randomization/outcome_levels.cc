@@ -14,12 +14,14 @@ ClassCounts OutcomeLevels::convert_to_classes(CountSpan level_counts) const {
 Totals OutcomeLevels::convert_to_totals(CountSpan level_counts) const {
   Totals totals{convert_to_classes(level_counts), SumVector(level_counts.size() / values.size())};
   for (size_t index = 0; index < level_counts.size(); ++index) {
-    const Int128 row_count = level_counts[index];
-    const Int128 value = values[index % values.size()];
-    totals.sums[index / values.size()] +=
-        {row_count, row_count, row_count * value, row_count * value, row_count * value * value};
+    totals.sums[index / values.size()] += sum_rows(index, level_counts[index], level_counts[index]);
   }
   return totals;
+}
+
+TreatmentSums OutcomeLevels::sum_rows(size_t index, Int128 weight, Int128 squared_weight) const {
+  const Int128 value = values[index % values.size()];
+  return {weight, squared_weight, weight * value, squared_weight * value, squared_weight * value * value};
 }
 
 }  // namespace exactsplit

@@ -116,7 +116,7 @@ std::optional<Rational> compute_propensity_excess(const Settings& settings, Tota
   const Rational widened_limit = settings.treatment.design_effect * limit;
   // docs/scoring-filter.md bounds the error.
   if (estimate * (1 + 0x1p-16) + 1 <= widened_limit.get_d()) return std::nullopt;
-  if (!settings.has_weights()) {
+  if (!settings.sums->propensity_column) {
     std::vector<Totals> groups;
     visit_groups([&](TotalsView group) {
       groups.push_back({{group.counts.begin(), group.counts.end()}, {group.sums.begin(), group.sums.end()}});

@@ -7,6 +7,7 @@
 
 #include "common/hash.h"
 #include "common/io_task_runner.h"
+#include "common/job_id.h"
 #include "jobs/policy/policy_index.h"
 #include "model/job.h"
 #include "step/program_traits.h"
@@ -16,6 +17,7 @@
 #include "worker/api/handler.h"
 #include "worker/api/request_memory.h"
 #include "worker/api/streamed_response.h"
+#include "worker/inventory/inventory_service.h"
 #include "worker/job_store/job_store.h"
 #include "worker/runtime/log.h"
 
@@ -143,6 +145,59 @@ std::vector<PolicyEntry> find_redacted_entries(ApiContext& context, const HttpRe
   return entries;
 }
 
+// Calls `visit` with the inventory of the job. Returns false if the job has not succeeded, or was removed.
+bool visit_job_inventory(ApiContext& context, const std::string& job_id,
+                         const std::function<void(const Inventory&)>& visit) {
+  JobStore& job_store = context.services.job_store;
+  const auto record = job_store.load_record(job_id, RecordContent::kWithoutDocuments);
+  if (!record || job_store.has_tombstone(job_id)) return false;
+  const auto outcome = job_store.load_outcome(*record);
+  if (!outcome || outcome->state != OutcomeState::kSucceeded) return false;
+  FileListMemory memory = create_file_list_memory(context);
+  memory.run_attempts(kHttpMemoryTimeout, [&] {
+    visit(*context.services.inventory_service.load_inventory(outcome->inventory_digest, std::nullopt, memory));
+  });
+  return true;
+}
+
+// Returns nothing for a job of an earlier release that was removed, and for a defective object.
+std::optional<TrainingFiles> find_training_files(ApiContext& context, const PolicyQuery& query,
+                                                 const PolicyEntry& entry) {
+  std::optional<TrainingFiles> files;
+  try {
+    files = read_training_files(context.services.store, query.counts_digest, entry);
+    if (files) return files;
+    // Without its own record of that, it may be a job of `verify`.
+    visit_job_inventory(context, entry.job_id,
+                        [&](const Inventory& inventory) { files.emplace(inventory, /*is_replay=*/true); });
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kUnavailable) throw;
+  }
+  return files;
+}
+
+// Compares the input of the job `job_id` with that of each job that computed the policy, whoever ran it. If the files
+// of one are lost, only a later training stands in for it, because `verify` may have read a copy.
+FileOverlap compare_training_files(ApiContext& context, const PolicyQuery& query, const std::string& job_id) {
+  std::vector<TrainingFiles> trainings;
+  bool has_lost_files = false;
+  for (const PolicyEntry& entry : find_policy_entries(context, query)) {
+    if (entry.digest != query.digest) continue;
+    std::optional<TrainingFiles> files = find_training_files(context, query, entry);
+    has_lost_files |= !files;
+    if (files) trainings.push_back(*std::move(files));
+  }
+  FileOverlap overlap = has_lost_files && std::ranges::all_of(trainings, &TrainingFiles::is_replay)
+                            ? FileOverlap::kHidden
+                            : FileOverlap::kUnknown;
+  const auto compare_files = [&](const Inventory& inventory) {
+    for (const TrainingFiles& files : trainings) overlap = std::max(overlap, files.compare_files(inventory));
+  };
+  if (!trainings.empty() && !visit_job_inventory(context, job_id, compare_files))
+    throw_refused("invalid query parameter job={}: expected a succeeded job", job_id);
+  return overlap;
+}
+
 HttpResponse get_policy_entries(ApiContext& context, const HttpRequest& request) {
   const auto get_query_digest = [&](const std::string& name) {
     const auto parameter = request.query.find(name);
@@ -154,8 +209,14 @@ HttpResponse get_policy_entries(ApiContext& context, const HttpRequest& request)
   nlohmann::json results = nlohmann::json::array();
   for (const PolicyEntry& entry : find_redacted_entries(context, request, query))
     results.push_back({{"result_digest", entry.digest}, {"job_id", entry.job_id}});
-  return create_json_response(
-      {{"results", results}, {"has_manifest", has_manifest(context, request, query.manifest_digest)}});
+  nlohmann::json response = {{"results", results},
+                             {"has_manifest", has_manifest(context, request, query.manifest_digest)}};
+  if (const auto job = request.query.find("job"); job != request.query.end()) {
+    if (!is_job_id(job->second) || !may_read_job(context, request, job->second))
+      throw_refused("invalid query parameter job: expected the id of a job that the request may read");
+    response["training_overlap"] = get_name(compare_training_files(context, query, job->second));
+  }
+  return create_json_response(response);
 }
 
 }  // namespace
