@@ -356,6 +356,7 @@ paths:
         - {name: digest, in: query, required: true, schema: {type: string}}
         - {name: counts_digest, in: query, required: true, schema: {type: string}}
         - {name: manifest, in: query, required: true, schema: {type: string}}
+        - {name: job, in: query, schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Document"}
         default: {$ref: "#/components/responses/Error"}
