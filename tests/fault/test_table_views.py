@@ -1,5 +1,6 @@
 """A job reads its table as it was at the submission, whatever the workers have and whenever it starts."""
 
+import contextlib
 import json
 import shutil
 import subprocess
@@ -15,6 +16,8 @@ from support.jobs import create_job, create_table, write_job
 from support.program import PROGRAM, UNSHARE, read_line
 from test_path_viewer import CLOCK_TICK_SECONDS, create_mount_launcher, read_refusal
 from test_worker_views import wait_for_detail
+
+S3_JOB = create_job(input={"paths": [f"s3://{BUCKET}/loans"]})
 
 
 def append_rows(directory, seed):
@@ -70,30 +73,57 @@ def test_change_after_the_listing_does_not_count(tmp_path, change):
         assert status["state"] == "refused" and "submit the job again" in status["error"]
 
 
-@pytest.mark.parametrize("fault", ["slow_start", "outage"])
-def test_commit_on_s3_after_the_acknowledgment_does_not_count(tmp_path, fault):
-    current, stale = create_stale_copy(tmp_path)
-    job = create_job(input={"paths": [f"s3://{BUCKET}/loans"]})
-    with run_minio(tmp_path / "minio") as variables:
+@contextlib.contextmanager
+def serve_table(directory, table):
+    """Yields a proxy for MinIO, a file system that bypasses it, and a deployment. S3_JOB reads a copy of `table`."""
+    with run_minio(directory / "minio") as variables:
         url = variables["AWS_ENDPOINT_URL"]
         files = pyarrow.fs.S3FileSystem(
             access_key=ACCESS_KEY, secret_key=ACCESS_KEY, region="us-east-1", endpoint_override=url
         )
-        pyarrow.fs.copy_files(stale, f"{BUCKET}/loans", destination_filesystem=files)
-        proxy = ThrottlingProxy(url, rate=0 if fault == "outage" else 1e9)
-        has_committed = threading.Event()
-        with run_server(proxy) as variables, Deployment(tmp_path, variables=variables) as deployment:
-            worker = deployment.start_worker()
-            # The job's record is stored after the submission's requests, and before those of the job.
-            proxy.delay_request = lambda _: any(deployment.store.glob("records/*")) and has_committed.wait(60)
-            job_path = worker.submit_job(job)
-            for path in sorted(current.rglob("*.*"), key=lambda path: path.suffix == ".json"):
-                if not (stale / (name := path.relative_to(current))).exists():
-                    pyarrow.fs.copy_files(path, f"{BUCKET}/loans/{name}", destination_filesystem=files)
-            proxy.rate = 1e9
-            has_committed.set()
-            status = worker.wait_for_outcome(job_path)
-            assert json.loads(worker.run_job(job))["row_count"] == 2400
+        pyarrow.fs.copy_files(table, f"{BUCKET}/loans", destination_filesystem=files)
+        proxy = ThrottlingProxy(url)
+        with run_server(proxy) as variables, Deployment(directory, variables=variables) as deployment:
+            yield proxy, files, deployment
+
+
+def test_job_survives_a_checkpoint_and_a_clean_up_after_the_listing_of_the_log(tmp_path):
+    current, _ = create_stale_copy(tmp_path)
+    with serve_table(tmp_path, current) as (proxy, files, deployment):
+        deltalake.DeltaTable(current).create_checkpoint()
+        checkpoint, first_commit = f"_delta_log/{1:020}.checkpoint.parquet", f"_delta_log/{0:020}.json"
+        has_cleaned = threading.Event()
+
+        def clean_log(path):
+            if path.endswith(first_commit) and not has_cleaned.is_set():
+                pyarrow.fs.copy_files(
+                    current / checkpoint, f"{BUCKET}/loans/{checkpoint}", destination_filesystem=files
+                )
+                files.delete_file(f"{BUCKET}/loans/{first_commit}")
+                has_cleaned.set()
+
+        proxy.delay_request = clean_log
+        assert json.loads(deployment.start_worker().run_job(S3_JOB))["row_count"] == 2400
+        assert has_cleaned.is_set()
+
+
+@pytest.mark.parametrize("fault", ["slow_start", "outage"])
+def test_commit_on_s3_after_the_acknowledgment_does_not_count(tmp_path, fault):
+    current, stale = create_stale_copy(tmp_path)
+    has_committed = threading.Event()
+    with serve_table(tmp_path, stale) as (proxy, files, deployment):
+        worker = deployment.start_worker()
+        proxy.rate = 0 if fault == "outage" else 1e9
+        # The job's record is stored after the submission's requests, and before those of the job.
+        proxy.delay_request = lambda _: any(deployment.store.glob("records/*")) and has_committed.wait(60)
+        job_path = worker.submit_job(S3_JOB)
+        for path in sorted(current.rglob("*.*"), key=lambda path: path.suffix == ".json"):
+            if not (stale / (name := path.relative_to(current))).exists():
+                pyarrow.fs.copy_files(path, f"{BUCKET}/loans/{name}", destination_filesystem=files)
+        proxy.rate = 1e9
+        has_committed.set()
+        status = worker.wait_for_outcome(job_path)
+        assert json.loads(worker.run_job(S3_JOB))["row_count"] == 2400
     if fault == "outage":
         assert status["state"] == "refused" and "submit the job again" in status["error"]
     else:

@@ -140,17 +140,23 @@ TableSnapshot replay_log(const InputStorage& storage, const std::string& table_u
 
 TableSnapshot resolve_delta_snapshot(const InputStorage& storage, const std::string& uri,
                                      const SnapshotRequest& request, FileListMemory& memory) {
-  const LogSegment segment = select_log_segment(storage, uri, request, memory);
-  try {
-    return replay_log(storage, uri, segment, memory);
-  } catch (const AbsentFileError& error) {
-    throw_expired_snapshot(uri, {.version = segment.version},
-                           fmt::format("its file {} is absent", quote_text(error.uri)));
-  } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kRefused || error.get_cause() == ErrorCause::kAccessDenied ||
-        error.get_cause() == ErrorCause::kMemoryLimit || error.get_cause() == ErrorCause::kForbidden)
-      throw;
-    throw_invalid_table(uri, error.what());
+  for (LogSegment segment = select_log_segment(storage, uri, request, memory);;) {
+    try {
+      return replay_log(storage, uri, segment, memory);
+    } catch (const AbsentFileError& error) {
+      // A writer removes old commits after it has written a checkpoint, which may follow the listing.
+      LogSegment new_segment = select_log_segment(storage, uri, request, memory);
+      if (new_segment.commit_versions.begin <= segment.commit_versions.begin) {
+        throw_expired_snapshot(uri, {.version = segment.version},
+                               fmt::format("its file {} is absent", quote_text(error.uri)));
+      }
+      segment = std::move(new_segment);
+    } catch (const Error& error) {
+      if (error.get_kind() != ErrorKind::kRefused || error.get_cause() == ErrorCause::kAccessDenied ||
+          error.get_cause() == ErrorCause::kMemoryLimit || error.get_cause() == ErrorCause::kForbidden)
+        throw;
+      throw_invalid_table(uri, error.what());
+    }
   }
 }
 
