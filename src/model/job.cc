@@ -29,7 +29,7 @@ std::string parse_digest(const JsonField& field) {
 
 JobInput parse_input(const JsonField& field) {
   field.check_keys({"paths", "expected_row_count", "inventory", "filter", "csv", "text_partitions", "typed_partitions",
-                    "reader_version", "replay", "snapshot", "optional_columns", "allowed_prefixes"});
+                    "reader_version", "replay", "name_mapping", "snapshot", "optional_columns", "allowed_prefixes"});
   const JsonField paths = field.get_member("paths");
   JobInput input{.paths = parse_distinct_strings(paths, 1)};
   for (const JsonField& path : paths.list_elements()) {
@@ -61,6 +61,11 @@ JobInput parse_input(const JsonField& field) {
   if (const auto member = field.find_member("replay")) {
     input.is_replay = member->get_boolean();
     if (input.is_replay && !input.names_reader_version) member->throw_invalid("requires $.input.reader_version");
+  }
+  if (const auto member = field.find_member("name_mapping")) {
+    if (!input.is_replay) member->throw_invalid("requires $.input.replay");
+    for (const std::string& name : member->list_keys())
+      input.name_mapping[name] = parse_distinct_strings(member->get_member(name));
   }
   if (input.csv.pinned_layouts && !input.is_unchecked_replay())
     field.get_member("csv").get_member("pinned_layouts").throw_invalid("requires $.input.replay");

@@ -19,7 +19,7 @@ from iceberg_writer import IcebergWriter, create_offers, create_writer
 from pyiceberg.types import DecimalType, LongType
 from support.jobs import create_job, write_job
 from support.program import read_line, run_command
-from support.table_histories import export_bundle, write_table_job
+from support.table_histories import create_feature_job, export_bundle, write_table_job
 
 ROWS = create_offers()
 FEW_METADATA_FILES = {"write.metadata.delete-after-commit.enabled": "true", "write.metadata.previous-versions-max": "2"}
@@ -154,6 +154,17 @@ def test_snapshot_of_imported_files_keeps_its_columns_after_a_schema_change(chec
     else:
         writer.add_column(rows.schema.field("x"))
     check_rows(writer.uri, rows, writer.get_selector())
+
+
+def test_bundle_verifies_with_the_name_mapping_that_it_recorded(cluster, tmp_path):
+    writer = IcebergWriter(tmp_path, ROWS.schema)
+    import_rows(writer, tmp_path / "imported.parquet", ROWS)
+    job_path = write_table_job(tmp_path, create_feature_job(ROWS.schema), writer.uri)
+    export_bundle(cluster, job_path, tmp_path / "bundle")
+    writer.table.transaction().remove_properties("schema.name-mapping.default").commit_transaction()
+    copy = shutil.copytree(writer.uri, tmp_path / "copy")
+    for options in ([], ["--input", copy, "--snapshot", f"id={writer.get_selector()['id']}"]):
+        assert "verified" in run_command("verify", tmp_path / "bundle", *options, *cluster.arguments).stdout
 
 
 def test_bundle_of_reader_version_5_verifies_in_a_directory_without_hint(cluster, tmp_path):

@@ -77,6 +77,18 @@ void pin_partition_types(const OutcomeSummary& original, const Inventory& invent
   }
 }
 
+// An Iceberg table has one name mapping for all snapshots, which later schemas change.
+void pin_name_mapping(const TableDescription& table, nlohmann::json& input) {
+  if (table.format != TableFormat::kIceberg || !input.contains("snapshot") ||
+      parse_snapshot_selector(JsonField(input.at("snapshot"), "--snapshot")).id != table.snapshot.id)
+    return;
+  for (const TableColumn& column : table.columns) {
+    std::set<std::string> names(column.stored_names.begin(), column.stored_names.end());
+    names.erase("");
+    if (!names.empty()) input["name_mapping"][column.name] = names;
+  }
+}
+
 void select_rerun_files(const Inventory& inventory, const VerifyOptions& options, nlohmann::json& job) {
   const auto is_table = [](const std::string& path) { return !is_uri(path) && find_plain_table_format(path); };
   // Version 1 reads a table's directory as plain files.
@@ -90,6 +102,7 @@ void select_rerun_files(const Inventory& inventory, const VerifyOptions& options
   }
   nlohmann::json& input = job.at("input");
   input.erase("snapshot");
+  input.erase("name_mapping");
   if (!options.snapshot.empty()) {
     input["snapshot"] = parse_snapshot_option(options.snapshot);
     const SnapshotSelector selected = parse_snapshot_selector(JsonField(input.at("snapshot"), "--snapshot"));
@@ -100,6 +113,7 @@ void select_rerun_files(const Inventory& inventory, const VerifyOptions& options
   } else if (inventory.table && options.input_paths.empty()) {
     input["snapshot"] = encode_snapshot_selector(inventory.table->snapshot);
   }
+  if (inventory.table) pin_name_mapping(*inventory.table, input);
   if (!options.input_paths.empty()) {
     input["paths"] = options.input_paths;
   } else if (inventory.table) {
