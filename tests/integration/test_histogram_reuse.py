@@ -1,5 +1,6 @@
 """Searches on workers that have kept the histograms of earlier ones."""
 
+import hashlib
 import json
 import os
 import random
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow.parquet
 import pytest
+from deployment import FINAL_STATES, Deployment
 from support.jobs import generate_job
 from support.program import Cluster, create_recounting_environment, read_line, run_command, wait_until
 
@@ -116,6 +118,45 @@ def test_random_groups_of_concurrent_searches_while_workers_are_replaced(cluster
             path = generator.choice(sorted((cluster.directory.parent / "data").iterdir()))
             pyarrow.parquet.write_table(pyarrow.parquet.read_table(path).slice(1000), path)
     assert reused_count > 0
+
+
+def test_searches_on_different_workers_do_not_wait_for_each_other_in_a_cycle(tmp_path):
+    """The widest search waits on one worker for a search that the other worker does not run."""
+
+    def sort_by_digest(texts):
+        return sorted(texts, key=lambda text: hashlib.sha256(text.encode()).digest())
+
+    def create_search(feature_count, row_count):
+        return {
+            "input": {"paths": [f"synthetic://loans?rows={row_count}&features=128&treatments=2&seed=1"]},
+            "label": {"column": "accepted"},
+            "treatment": {"column": "offer", "values": ["control", "offer_1"]},
+            "features": names[:feature_count],
+            "tree": {"max_depth": 2, "criterion": "euclidean"},
+        }
+
+    def are_finished():
+        statuses = [worker.request_document(path) for path in paths]
+        details.update(status.get("progress", {}).get("detail") for status in statuses)
+        return all(status["state"] in FINAL_STATES for status in statuses)
+
+    # All searches have the fingerprint's anchor columns. A job's id begins with the digest of its request id.
+    names = [f"f{index:04}" for index in range(128)]
+    anchor_names = sort_by_digest(names)[:8]
+    names.sort(key=lambda name: name not in anchor_names)
+    request_ids = sort_by_digest(f"request-{index}" for index in range(4))
+    paths, details = [], set()
+    with Deployment(tmp_path) as deployment:
+        deployment.memory_limit = "2GiB"
+        worker, _ = [deployment.start_worker("--disk-limit", "0") for _ in range(2)]
+        manifest = worker.run_job(create_search(128, 50_000), kind="freeze").decode().strip()
+        for request_id, feature_count, worker_count in zip(request_ids, [60, 80, 96, 128], [1, 2, 1, 2], strict=True):
+            search = create_search(feature_count, 10_000_000) | {"manifest": manifest}
+            paths.append(worker.submit_job(search, worker_count=worker_count, request_id=request_id))
+            wait_until(lambda: len(paths) > 1 or "level" in worker.request_document(paths[0])["progress"]["phase"])
+        wait_until(are_finished)
+        assert all(worker.wait_for_result(path) for path in paths)
+    assert "waiting for another job that counts the same rows" in details
 
 
 def test_invalid_parameter_is_refused(cluster, job, monkeypatch, tmp_path):

@@ -213,3 +213,25 @@ def test_evaluation_finds_its_customers_in_the_filtered_training_rows(cluster, t
     policy_path.write_text(cluster.compute_policy(write_job(tmp_path, job)))
     result = run_command("evaluate", policy_path, path, "--filter", "part == 1", *cluster.arguments, exit_code=2)
     assert '"customer"' in result.stderr
+
+
+@pytest.mark.parametrize("options", [["--value"], []])
+@pytest.mark.parametrize("is_old_stratified", [True, False])
+def test_diff_prunes_by_the_missing_values_of_the_policy_whose_rows_it_counts(
+    cluster, tmp_path, is_old_stratified, options
+):
+    random = np.random.default_rng(2)
+    regions = random.choice(["north", "south", "unknown"], 6000)
+    rows = create_table(6000, region=regions, wave=random.integers(2, size=6000))
+    job = create_job(features=["x", "region"], categorical=["region"])
+    jobs = [job | {"treatment": job["treatment"] | {"strata": "wave"}}, job | {"missing_values": {"*": ["unknown"]}}]
+    paths = [tmp_path / "old.json", tmp_path / "new.json"]
+    for path, document in zip(paths, jobs if is_old_stratified else jobs[::-1], strict=True):
+        path.write_text(cluster.compute_policy(write_job(tmp_path / path.stem, document, [rows])))
+    pyarrow.parquet.write_table(rows, tmp_path / "flat.parquet")
+    pyarrow.parquet.write_to_dataset(rows, tmp_path / "partitioned", partition_cols=["region"])
+    options = ["--filter", "region != north", *options, *cluster.arguments]
+    results = [read_json("diff", *paths, tmp_path / name, *options) for name in ("flat.parquet", "partitioned")]
+    is_unknown_counted = "--value" in options or not is_old_stratified
+    assert results[0]["row_count"] == np.sum(regions != "north" if is_unknown_counted else regions == "south")
+    assert results[0] == results[1]

@@ -155,3 +155,28 @@ def test_wrong_deepest_node_counts_only_its_rows_again(tmp_path, worker):
     assert features[3:] == ["x9", "x2", "x2", "x2"]
     assert report["passes"] == 2
     assert report["recounted_rows"] < 0.27 * ROW_COUNT
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_sample_of_all_rows_leaves_the_histograms_of_each_stratum(tmp_path, seed):
+    """A later job takes them for those of its roots."""
+    rows, random = np.arange(16), np.random.default_rng(seed)
+    columns = {name: random.integers(4, size=16) for name in "xyz"} | {"accepted": random.integers(2, size=16)}
+    job = {
+        "input": {"paths": [str(tmp_path / "data")]},
+        "label": {"column": "accepted"},
+        "treatment": {"column": "offer", "values": [0, 1], "strata": "region"},
+        "features": ["x", "y", "z"],
+        "min_treatment_rows": 1,
+        "tree": {"max_depth": 2, "min_leaf_rows": 1, "criterion": "euclidean"},
+    }
+    job_path = write_job(tmp_path, job, [pa.table(columns | {"region": rows % 2, "offer": rows // 2 % 2})])
+    parameters = {"row_group_width": 3, "reuse_histograms": True}
+    with Deployment(tmp_path) as deployment:
+        worker, *_ = [deployment.start_worker("--failure-timeout", "1s") for _ in range(3)]
+        policies = [
+            worker.run_job(job, worker_count=3, parameters=parameters | members)
+            for members in ({"speculation": True}, {})
+        ]
+    assert policies[0] == policies[1]
+    assert json.loads(policies[0]) == json.loads(run_reference(job_path))

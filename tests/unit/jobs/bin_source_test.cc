@@ -218,6 +218,31 @@ TEST(BinSourceTest, FindsImportWithoutRoomOnlyWhileItIsPinned) {
   EXPECT_THROW(import_blocks(receiver.source, kAllRows, receiver.columns, encoded), Error);
 }
 
+TEST(BinSourceTest, FindsImportThatReplacesThePinnedBlockOfAnotherFilter) {
+  constexpr RowRange kShard{0, kMaxStripeRows};
+  BlockWorker worker;
+  Job job = *worker.job;
+  job.settings.filter = {{.column = "risk_score", .comparison = Comparison::kLess, .number = -1}};
+  JobContext context = worker.context;
+  context.job = std::make_shared<Job>(job);
+  const BinSource source(context);
+  const BlockTable& table = source.get_block_table();
+  const BlockColumn& column = source.describe_column(worker.column);
+  const auto pieces = source.get_pieces(kShard);
+  const Piece& piece = pieces->pieces.at(0);
+  const auto create_block = [&](uint64_t checksum_offset) {
+    BlockDescription description = table.describe_block(nullptr, RangeSet(kShard));
+    description.rules_checksum += checksum_offset;
+    return BlockWriter(worker.job_cache, kShard.size(), worker.column.get_bin_count()).finish_block(description);
+  };
+  table.insert_block(piece, column, create_block(2), /*is_complete=*/false);
+  const std::shared_ptr<void> pin = pin_blocks(source, kShard, worker.column);
+  EXPECT_FALSE(table.contains_block(piece, column));
+  const Buffer content = create_block(0);
+  const SharedBuffer import = table.import_block(piece, column, {content.get_span<char>().data(), content.size()});
+  EXPECT_TRUE(table.contains_block(piece, column));
+}
+
 TEST(BinSourceTest, DiscardsBlockInAnotherRowOrder) {
   const BlockWorker worker;
   constexpr RowRange kShard{0, kMaxStripeRows};
