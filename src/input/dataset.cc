@@ -44,8 +44,24 @@ constexpr size_t kMaxIdentityCount = 4096;
 // sums and the objects of `prepare --output`. Change it when an earlier release may have stored wrong data.
 constexpr std::string_view kRowIdentityFormat = "rows 2\n";
 
+// By name: the remedy if a file lacks a column whose missing cells are refused, so that it cannot be optional.
+using ColumnRemedies = std::map<std::string, std::string_view>;
+
+ColumnRemedies list_required_columns(const Settings& settings) {
+  ColumnRemedies remedies;
+  for (const auto& name :
+       {std::optional(settings.label.column), settings.treatment.column, settings.treatment.subject_column,
+        settings.sums ? settings.sums->propensity_column : std::nullopt,
+        settings.constraints ? settings.constraints->rate_column : std::nullopt}) {
+    if (name) remedies[*name] = "add the column, because every counted row needs its value";
+  }
+  if (settings.sums && settings.sums->weight_column)
+    remedies[*settings.sums->weight_column] = "add this weight column, with 1 in the rows that were not sampled";
+  return remedies;
+}
+
 [[noreturn]] void throw_missing_column(const Inventory& inventory, const InputFile& file,
-                                       const std::string& column_name) {
+                                       const std::string& column_name, const ColumnRemedies& remedies) {
   if (inventory.table) {
     throw_invalid_input(
         "cannot read file {}: column {} is missing from the schema of its table at {}; names are case-sensitive",
@@ -57,10 +73,12 @@ constexpr std::string_view kRowIdentityFormat = "rows 2\n";
                          quote_text({&file.csv->dialect.delimiter, 1}));
     detail += " (see input.csv.header_line and input.csv.delimiter)";
   }
-  throw_invalid_input(
-      "cannot read file {}: column {} is missing{}; names are case-sensitive; to read it as missing in the files that "
-      "lack it, add it to input.optional_columns",
-      quote_text(file.uri), quote_text(column_name), detail);
+  const auto remedy = remedies.find(column_name);
+  throw_invalid_input("cannot read file {}: column {} is missing{}; names are case-sensitive; {}", quote_text(file.uri),
+                      quote_text(column_name), detail,
+                      remedy != remedies.end()
+                          ? remedy->second
+                          : "to read it as missing in the files that lack it, add it to input.optional_columns");
 }
 
 bool is_each_ignored(const RowPredicate& is_ignored, Range offsets) {
@@ -136,6 +154,7 @@ class Dataset::Implementation {
         schema_digest_(compute_schema_digest(*inventory_)),
         ignores_uncounted_files_(reader_rules::kUncountedAbsentColumns.applies_to(inventory_->reader_version)) {
     csv_options_.reader_version = inventory_->reader_version;
+    required_columns_ = list_required_columns(settings);
     for (const JobColumn& column : job.columns) {
       if (column.kind == ColumnKind::kCategorical) input_columns_.categorical_names.insert(column.name);
     }
@@ -220,7 +239,7 @@ class Dataset::Implementation {
       }
     }
     if (rules.is_optional || (ignores_uncounted_files_ && !inventory_->table && is_uncounted())) return "";
-    throw_missing_column(*inventory_, file, rules.name);
+    throw_missing_column(*inventory_, file, rules.name, required_columns_);
   }
 
   // Covers the rules of all columns. Every read checks the columns of the files without rows, so they are among them.
@@ -377,6 +396,7 @@ class Dataset::Implementation {
   std::string schema_digest_;  // Empty unless the files are a table.
   std::string shared_rules_digest_;
   bool ignores_uncounted_files_;
+  ColumnRemedies required_columns_;
   bool is_remote_ = false;
   uint64_t stored_bytes_ = 0;
   std::vector<uint64_t> first_rows_ = {0};  // For each file, and then the row count.

@@ -158,6 +158,23 @@ def test_amount_beyond_the_limit_is_refused_until_the_resolution_is_raised(clust
     assert contains_zero(estimate_uplift(cluster, tmp_path, JOB | {"outcome": OUTCOME | {"resolution": 100}}, rows))
 
 
+def test_holdout_without_weights_is_refused_until_it_has_a_column_of_ones(cluster, tmp_path):
+    policy_path = train_policy(cluster, tmp_path, WEIGHTED_JOB, create_rows(seed=2).assign(weight=20))
+    rows = create_rows().drop(columns="p")
+    rows.to_parquet(tmp_path / "unsampled.parquet")
+    rows.assign(weight=1).to_parquet(tmp_path / "ones.parquet")
+    for command in [["evaluate", policy_path], ["diff", "--value", policy_path, policy_path]]:
+        message = run_command(*command, tmp_path / "unsampled.parquet", *cluster.arguments, exit_code=2).stderr
+        assert "with 1 in the rows that were not sampled" in message and "optional" not in message
+        run_command(*command, tmp_path / "ones.parquet", *cluster.arguments)
+
+
+@pytest.mark.parametrize("column", ["profit", "offer", "p"])
+def test_absent_column_that_needs_every_cell_is_not_advised_to_be_optional(cluster, tmp_path, column):
+    message = cluster.read_refusal(write_rows(tmp_path, LOGGED_JOB, create_rows().drop(columns=column)))
+    assert f'column "{column}" is missing' in message and "optional" not in message
+
+
 @pytest.mark.parametrize("job", [JOB, LOGGED_JOB], ids=["trial", "log"])
 def test_job_with_strata_is_not_advised_to_declare_them(cluster, tmp_path, job):
     rows = create_rows(np.where(RISKS > 0.5, 0.7, 0.3)).assign(income=(RISKS > 0.5) * 1, p=0.5, band="all")
