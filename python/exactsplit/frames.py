@@ -8,6 +8,7 @@ from datetime import datetime
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, TypeAlias
+from uuid import UUID
 
 import numpy as np
 import pandas as pd
@@ -235,7 +236,7 @@ def _format_value(value: object) -> str | None:
         return "true" if value else "false"
     if isinstance(value, float | np.floating):
         return repr(float(value)).removesuffix(".0")
-    if isinstance(value, numbers.Integral | Decimal | pd.Period | pd.Interval):
+    if isinstance(value, numbers.Integral | Decimal | UUID | pd.Period | pd.Interval):
         return str(value)
     if isinstance(value, bytes):
         return value.decode()

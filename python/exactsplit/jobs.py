@@ -4,6 +4,7 @@ import json
 import os
 import re
 from collections.abc import Iterator, Mapping
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
@@ -33,7 +34,10 @@ def load_job(job: JobArgument) -> dict[str, Any]:
     """Returns a new document. Relative input paths start at the job file, or at the current directory for a mapping."""
     try:
         if isinstance(job, Mapping):
-            text, directory = json.dumps(_convert_table(job), default=_convert_value, allow_nan=False), Path.cwd()
+            text, directory = (
+                json.dumps(_convert_keys(_convert_table(job)), default=_convert_value, allow_nan=False),
+                Path.cwd(),
+            )
         else:
             text, directory = Path(job).read_text("utf-8-sig"), Path(job).absolute().parent
         document = json.loads(text, object_pairs_hook=_create_object)
@@ -93,7 +97,16 @@ def _convert_table(job: Mapping[str, Any]) -> dict[str, Any]:
     return dict(job)
 
 
+def _convert_keys(value: Any) -> Any:
+    """json.dumps passes no key to _convert_value, and a treatment's name may be a NumPy scalar."""
+    if not isinstance(value, Mapping):
+        return [_convert_keys(element) for element in value] if isinstance(value, list | tuple) else value
+    return {key.item() if hasattr(key, "item") else key: _convert_keys(member) for key, member in value.items()}
+
+
 def _convert_value(value: Any) -> Any:
+    if isinstance(value, Decimal) and Decimal(repr(float(value))) == value:  # A JSON number means those digits.
+        return float(value)
     if isinstance(value, os.PathLike):
         return os.fspath(value)
     if hasattr(value, "tolist"):  # NumPy scalars and arrays, and pandas indexes.

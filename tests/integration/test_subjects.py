@@ -2,7 +2,9 @@
 
 import hashlib
 import json
+from decimal import Decimal
 from fractions import Fraction
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
@@ -180,3 +182,72 @@ def test_python_passes_the_subject_column_of_a_data_frame():
     assert (
         evaluate_policy(policy, repeat_rows(create_table(3000, 1), 2), program=PROGRAM).document["design_effect"] == 2
     )
+
+
+def create_uneven_rows(seed, has_sums):
+    """One customer in 20 has 30 equal rows, and is in the leaf with x = 1, where alone "a" pays."""
+    random = np.random.default_rng(seed)
+    is_frequent, offers = np.arange(8000) % 20 == 0, random.choice(TREATMENT["values"], 8000)
+    labels = random.random(8000) < 0.3 + (offers == "a") * np.where(is_frequent, 0.6, -0.1) - 0.1 * (offers == "b")
+    table = pa.table({"x": is_frequent * 1, "offer": offers, "profit" if has_sums else "accepted": labels * 1})
+    return table, repeat_rows(table, np.where(is_frequent, 30, 1))
+
+
+def train_uneven_policies(cluster, directory, has_sums):
+    """Returns the paths of a constant policy, and of one that splits on x."""
+    job = create_job(features=["x"], categorical=None, tree={"max_depth": 1})
+    if has_sums:
+        job["outcome"] = {"column": "profit", "resolution": 1}
+        del job["label"]
+    for name, members in [("tree.json", {}), ("constant.json", {"tree": {"max_depth": 0}})]:
+        job_path = write_job(directory, job | members, [create_uneven_rows(0, has_sums)[0]])
+        (directory / name).write_text(cluster.compute_policy(job_path))
+    return directory / "constant.json", directory / "tree.json"
+
+
+def compute_width(interval):
+    return interval["upper"] - interval["lower"]
+
+
+@pytest.mark.parametrize("has_sums", [False, True])
+def test_leaf_of_the_subjects_with_most_rows_has_the_interval_of_single_rows(cluster, tmp_path, has_sums):
+    _, policy_path = train_uneven_policies(cluster, tmp_path, has_sums)
+    single_rows, copies = create_uneven_rows(1, has_sums)
+    options = ["--no-balance-check", *cluster.arguments]
+    single = read_json("evaluate", policy_path, write_rows(tmp_path / "single.parquet", single_rows), *options)
+    path = write_rows(tmp_path / "copies.parquet", copies)
+    evaluation = read_json("evaluate", policy_path, path, "--subject=customer", *options)
+    assert evaluation["design_effect"] < 20
+    expected_width = compute_width(single["leaves"][1]["uplift"][1])
+    assert compute_width(evaluation["leaves"][1]["uplift"][1]) == pytest.approx(expected_width, rel=0.03)
+    share = evaluation["leaves"][1]["row_count"] / evaluation["row_count"]
+    assert compute_width(evaluation["value"]["policy_minus_control"]) > 0.97 * share * expected_width
+
+
+@pytest.mark.parametrize("has_sums", [False, True])
+def test_diff_has_the_interval_of_evaluate_if_only_the_subjects_with_most_rows_change(cluster, tmp_path, has_sums):
+    constant_path, policy_path = train_uneven_policies(cluster, tmp_path, has_sums)
+    arguments = [write_rows(tmp_path / "copies.parquet", create_uneven_rows(1, has_sums)[1]), "--subject=customer"]
+    arguments += ["--no-balance-check", *cluster.arguments]
+    gain = read_json("evaluate", policy_path, *arguments)["value"]["policy_minus_control"]
+    difference = read_json("diff", constant_path, policy_path, *arguments, "--value")["value_difference"]
+    assert compute_width(difference) == pytest.approx(compute_width(gain), rel=0.05)
+
+
+@pytest.mark.parametrize("has_sums", [False, True])
+def test_cutoff_has_the_interval_of_the_tree_if_both_treat_the_subjects_with_most_rows(cluster, tmp_path, has_sums):
+    _, policy_path = train_uneven_policies(cluster, tmp_path, has_sums)
+    arguments = [write_rows(tmp_path / "copies.parquet", create_uneven_rows(1, has_sums)[1]), "--subject=customer"]
+    evaluation = read_json("evaluate", policy_path, *arguments, "--no-balance-check", *cluster.arguments)
+    tree, cutoff = (values["policy_minus_control"] for values in (evaluation["value"], evaluation["cutoff_values"][0]))
+    assert compute_width(cutoff) == pytest.approx(compute_width(tree), rel=0.05)
+
+
+def test_python_takes_uuid_subjects_decimal_numbers_and_numpy_keys():
+    rows = create_logged_table().to_pandas().replace({"offer": {"control": "0", "a": "1", "b": "2"}})
+    rows["customer"] = [UUID(int=index) for index in rows.index]
+    job = create_logged_job(SUBJECT | {"values": [0, 1, 2], "costs": {"1": 15}})
+    expected = run_local_job(job, rows.astype({"customer": str}), program=PROGRAM).policy
+    job["treatment"]["costs"] = {np.int64(1): Decimal(15)}
+    job["outcome"] = job["outcome"] | {"resolution": Decimal("0.01")}
+    assert run_local_job(job, rows, program=PROGRAM).policy == expected

@@ -1,5 +1,6 @@
 #include "jobs/diff/diff_program.h"
 
+#include <bit>
 #include <set>
 
 #include "common/hash.h"
@@ -9,7 +10,9 @@
 #include "jobs/evaluate/labeled_program.h"
 #include "jobs/evaluate/moment_evaluation.h"
 #include "jobs/evaluate/policy_counter.h"
+#include "jobs/evaluate/variance_factors.h"
 #include "jobs/policy/row_chunks.h"
+#include "jobs/validation/subject_step.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -162,7 +165,7 @@ class DiffProgram final : public LabeledProgram {
         old_decider_(parameters_.old_policy, parameters_, context),
         new_decider_(parameters_.new_policy, parameters_, context),
         difference_(parameters_.get_base_policy(), parameters_.row_settings),
-        difference_counter_count_(parameters_.count_difference_counters()) {
+        difference_counter_count_(parameters_.count_difference_counters() + get_sketch_size()) {
     if (parameters_.row_settings.sums)
       moment_difference_.emplace(parameters_.get_base_policy(), parameters_.row_settings);
     if (parameters_.has_value) {
@@ -216,6 +219,15 @@ class DiffProgram final : public LabeledProgram {
     return parameters_.get_matrix_offset(1 + parameters_.cutoff_names.size()) +
            matrix_index * difference_counter_count_;
   }
+  // The counters of a difference end with a sketch of the subjects whose treatment changes.
+  [[nodiscard]] size_t get_sketch_size() const {
+    constexpr size_t kTotalSize = size_t{1} << 16;
+    if (!parameters_.has_value || !parameters_.row_settings.treatment.subject_column) return 0;
+    return std::max<size_t>(2, std::bit_floor(kTotalSize / (1 + parameters_.cutoff_names.size())));
+  }
+  [[nodiscard]] size_t get_sketch_offset(size_t matrix_index) const {
+    return get_difference_offset(matrix_index + 1) - get_sketch_size();
+  }
   [[nodiscard]] size_t get_old_policy_offset() const {
     return get_difference_offset(1 + parameters_.cutoff_names.size());
   }
@@ -236,6 +248,7 @@ class DiffProgram final : public LabeledProgram {
                                 });
     }
     std::ranges::move(parameters_.row_settings.list_summed_columns(), std::back_inserter(column_names));
+    if (const auto& name = parameters_.row_settings.treatment.subject_column) column_names.push_back(*name);
     const auto classes = get_row_classes(context_, shard);
     const size_t counter_count = get_new_policy_offset() + new_decider_.get_counter().get_counter_count() +
                                  parameters_.count_moments(parameters_.new_policy);
@@ -252,6 +265,8 @@ class DiffProgram final : public LabeledProgram {
     std::vector<uint8_t> is_changed(rows.size());
     std::optional<ChunkMoments> chunk;
     if (moment_difference_) chunk.emplace(context_, rows, classes);
+    const size_t sketch_size = get_sketch_size();
+    const auto subjects = sketch_size > 0 ? list_subject_counters(context_, rows, classes) : std::vector<uint32_t>();
     const auto count_changes = [&](size_t matrix_index, bool has_value, std::span<const uint8_t> old_decisions,
                                    std::span<const uint8_t> new_decisions) {
       const auto matrix = counters.subspan(parameters_.get_matrix_offset(matrix_index));
@@ -263,6 +278,10 @@ class DiffProgram final : public LabeledProgram {
       if (!has_value) return;
       // A row that an uplift cutoff does not select gets the control.
       const auto get_treatment = [](uint8_t decision) { return std::max(decision - kFirstTreatmentDecision, 0); };
+      const auto sketch = counters.subspan(get_sketch_offset(matrix_index), sketch_size);
+      for (const uint32_t offset : std::span(offsets).first(sketch.empty() ? 0 : offsets.size()))
+        sketch[subjects[offset] % sketch_size] +=
+            get_treatment(old_decisions[offset]) != get_treatment(new_decisions[offset]);
       const auto groups = counters.subspan(get_difference_offset(matrix_index));
       if (chunk) {
         std::vector moments(moment_difference_->get_group_count(),
@@ -329,8 +348,11 @@ class DiffProgram final : public LabeledProgram {
     Json changes = {{"transitions", list_transitions(matrix_index)}};
     if (!has_value) return changes;
     const CountSpan groups = std::span(counters_).subspan(get_difference_offset(matrix_index));
-    changes.update(moment_difference_ ? moment_difference_->describe_difference(groups)
-                                      : difference_.describe_difference(groups, counters_[kRowCountIndex]));
+    const double factor =
+        compute_variance_factor(std::span(counters_).subspan(get_sketch_offset(matrix_index), get_sketch_size()),
+                                parameters_.row_settings.treatment.design_effect);
+    changes.update(moment_difference_ ? moment_difference_->describe_difference(groups, factor)
+                                      : difference_.describe_difference(groups, counters_[kRowCountIndex], factor));
     return changes;
   }
 

@@ -16,7 +16,7 @@ MomentDifference::MomentDifference(const Policy& policy, const Settings& setting
   }
 }
 
-nlohmann::json MomentDifference::describe_difference(std::span<const uint64_t> counters) const {
+nlohmann::json MomentDifference::describe_difference(std::span<const uint64_t> counters, double variance_factor) const {
   const std::vector<GroupMoments> groups = decode_moments(counters.first(get_counter_count()), treatment_count_);
   GroupMoments total;
   for (const GroupMoments& group : groups) accumulate_moments(group, total);
@@ -44,7 +44,7 @@ nlohmann::json MomentDifference::describe_difference(std::span<const uint64_t> c
     }
     return pools;
   };
-  const MomentEstimator estimator(settings_, groups, total);
+  const MomentEstimator estimator(settings_, groups, total, std::vector(groups.size(), variance_factor));
   const OptionalEstimate new_value = estimator.estimate_assignment(list_pools(/*is_new=*/true));
   const OptionalEstimate old_value = estimator.estimate_assignment(list_pools(/*is_new=*/false));
   return {{"value_difference", estimator.describe_interval(subtract_estimates(new_value, old_value))},

@@ -25,7 +25,7 @@ class MomentDifference {
   // Returns the members "value_difference" and "unobserved_row_count", given the encoded groups at the start of
   // `counters`. Throws kRefused if none of the rows that move to or from a treatment got it, because no bound on an
   // amount is known.
-  [[nodiscard]] nlohmann::json describe_difference(std::span<const uint64_t> counters) const;
+  [[nodiscard]] nlohmann::json describe_difference(std::span<const uint64_t> counters, double variance_factor) const;
 
  private:
   const Settings& settings_;

@@ -14,7 +14,8 @@ ValueDifference::ValueDifference(const Policy& policy, const Settings& settings)
   }
 }
 
-nlohmann::json ValueDifference::describe_difference(CountSpan counters, uint64_t row_count) const {
+nlohmann::json ValueDifference::describe_difference(CountSpan counters, uint64_t row_count,
+                                                    double variance_factor) const {
   IntervalEstimate difference(settings_);
   uint64_t unobserved_row_count = 0;
   for (size_t stratum_index = 0; stratum_index < stratum_count_; ++stratum_index) {
@@ -25,7 +26,7 @@ nlohmann::json ValueDifference::describe_difference(CountSpan counters, uint64_t
         if (count_rows(counts) == 0) continue;
         const Rational weight = (side == 0 ? -1 : 1) * divide_counts(count_rows(counts), row_count);
         if (count_treatment_rows(counts, treatment) > 0) {
-          difference.add_mean_payoff(weight, counts, treatment);
+          difference.add_mean_payoff(weight, counts, treatment, variance_factor);
         } else {
           difference.add_unobserved_payoff(weight, counts, treatment);
           unobserved_row_count += count_rows(counts);

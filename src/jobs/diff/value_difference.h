@@ -29,7 +29,8 @@ class ValueDifference {
   }
 
   // Returns the members "value_difference" and "unobserved_row_count". `row_count` includes the unchanged rows.
-  [[nodiscard]] nlohmann::json describe_difference(CountSpan counters, uint64_t row_count) const;
+  [[nodiscard]] nlohmann::json describe_difference(CountSpan counters, uint64_t row_count,
+                                                   double variance_factor = 1) const;
 
  private:
   // `side` is 0 for the old assignment, and 1 for the new one. A group has one counter for each class.

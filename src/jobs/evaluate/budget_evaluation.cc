@@ -89,7 +89,7 @@ Counters BudgetEvaluation::count_shard(const JobContext& context, const PolicyRo
   return sum_routed_counters(context, router, shard, get_counter_count(), count_chunk, std::move(column_names));
 }
 
-void BudgetEvaluation::set_counters(const Counters& counters) {
+void BudgetEvaluation::set_counters(const Counters& counters, const VarianceFactors& factors) {
   if (counters[kMissingEventIndex] > 0) {
     throw_invalid_input(
         "cannot estimate the rate of column {}: it is missing in {} rows; write 0 in the rows without the event, or "
@@ -108,7 +108,8 @@ void BudgetEvaluation::set_counters(const Counters& counters) {
         .push_back({&policy_.nodes[node_index],
                     index % 2 == 0 ? 0 : policy_.allocation->leaves[node_index].treatment,
                     {group_counts.begin(), group_counts.end()},
-                    settings_.sums ? std::move(moments[index]) : convert_counts_to_moments(group_counts)});
+                    settings_.sums ? std::move(moments[index]) : convert_counts_to_moments(group_counts),
+                    factors[node_index]});
   }
   for (const AssignedRows& group : groups_) accumulate_moments(group.moments, total_);
   if (settings_.sums && settings_.sums->propensity_column) check_decision_support();
@@ -199,7 +200,9 @@ std::optional<Rational> BudgetEvaluation::estimate_event_rate(Json& limit) const
                                         compute_size(settings, selection),
                                         compute_event_rate(selection, treatment) - compute_event_rate(selection, 0));
   }
-  const MomentEstimator estimator(settings, std::move(groups), total);
+  std::vector<double> factors(event_groups_.size());
+  std::ranges::transform(event_groups_, factors.begin(), &AssignedRows::variance_factor);
+  const MomentEstimator estimator(settings, std::move(groups), total, std::move(factors));
   OptionalEstimate estimate =
       subtract_estimates(estimator.estimate_assignment(leaf_controls),
                          subtract_estimates(estimator.estimate_assignment(selection_controls),

@@ -19,7 +19,7 @@ class BudgetEvaluation {
 
   // Takes the sums of those counters. Throws kRefused if rows lack the rate column's value, or, with propensities, if
   // a leaf or a pool has no row that got its treatment.
-  void set_counters(const Counters& counters);
+  void set_counters(const Counters& counters, const VarianceFactors& factors);
 
   // Throws kRefused if the treatment is confounded with the selections of a stratum's leaves.
   void check_balance() const;

@@ -103,6 +103,7 @@ class EvaluateProgram final : public LabeledProgram {
                 if (needs_balance_check())
                   check_decision_weights(parameters_.policy, parameters_.settings, counter_->get_router(), moments_);
               });
+    if (parameters_.settings.treatment.subject_column) add_subject_stage();
     if (parameters_.policy.allocation) add_budget_stage();
     if (parameters_.settings.get_treatment_count() > 1) add_qini_stages();
     for (const std::string& name : parameters_.group_columns) {
@@ -120,10 +121,11 @@ class EvaluateProgram final : public LabeledProgram {
     const nlohmann::json details = {{"row_count", totals_.row_count},
                                     {"filtered_row_count", totals_.filtered_row_count},
                                     {"policy", compute_sha256(encode_policy(policy))}};
-    nlohmann::json result =
-        parameters_.settings.sums
-            ? build_moment_evaluation(policy, parameters_.settings, counter_->get_router(), counts, moments_)
-            : build_evaluation(policy, parameters_.settings, *counter_, counters_, parameters_.has_curves);
+    nlohmann::json result = parameters_.settings.sums
+                                ? build_moment_evaluation(policy, parameters_.settings, counter_->get_router(), counts,
+                                                          moments_, variance_factors_)
+                                : build_evaluation(policy, parameters_.settings, *counter_, counters_,
+                                                   variance_factors_, parameters_.has_curves);
     if (budget_) budget_->extend_evaluation(result);
     result.update(details);
     result.update(describe_checks(parameters_.balance.checks_balance));
@@ -187,6 +189,14 @@ class EvaluateProgram final : public LabeledProgram {
         });
   }
 
+  void add_subject_stage() {
+    add_counting_stage("subjects", std::bind_front(count_group_subjects, std::cref(parameters_.policy)),
+                       [this](const Counters& counters) {
+                         variance_factors_ = compute_variance_factors(parameters_.policy, counters,
+                                                                      parameters_.settings.treatment.design_effect);
+                       });
+  }
+
   void add_budget_stage() {
     const std::optional<std::string> rate_column = get_rate_column(parameters_.settings);
     BudgetEvaluation* budget =
@@ -194,7 +204,7 @@ class EvaluateProgram final : public LabeledProgram {
                          rate_column && !parameters_.balance.excluded_columns.contains(*rate_column));
     add_counting_stage("constraints", std::bind_front(&BudgetEvaluation::count_shard, budget),
                        [this, budget](const Counters& counters) {
-                         budget->set_counters(counters);
+                         budget->set_counters(counters, variance_factors_);
                          if (needs_balance_check()) budget->check_balance();
                        });
   }
@@ -235,6 +245,7 @@ class EvaluateProgram final : public LabeledProgram {
   std::optional<PolicyCounter> counter_;
   Counters counters_;
   std::vector<GroupMoments> moments_;
+  VarianceFactors variance_factors_ = VarianceFactors(count_subject_groups(parameters_.policy), 1);
   std::optional<BudgetEvaluation> budget_;
   std::optional<QiniCurves> qini_;
   nlohmann::json qini_curves_ = nlohmann::json::array();

@@ -20,12 +20,14 @@ class ValueEstimator {
  public:
   ValueEstimator(const Policy& policy, const Settings& settings) : policy_(policy), settings_(settings) {}
 
-  void add_rows(const std::optional<std::string>& stratum, uint32_t assigned_treatment, CountSpan counts) {
+  void add_rows(const std::optional<std::string>& stratum, uint32_t assigned_treatment, CountSpan counts,
+                double variance_factor) {
     accumulate_counts(counts, total_counts_);
     if (count_rows(counts) == 0) return;
     const PolicyNode* root = policy_.find_node(1, stratum);
     accumulate_counts(counts, stratum_counts_[root]);
     accumulate_counts(counts, groups_[{root, assigned_treatment}]);
+    factors_[{root, assigned_treatment}].add_rows(count_rows(counts), variance_factor);
   }
 
   [[nodiscard]] Json describe_values() const {
@@ -53,7 +55,8 @@ class ValueEstimator {
     IntervalEstimate value(settings_);
     for (const auto& [key, counts] : groups_) {
       const auto [root, assigned] = key;
-      value.add_mean_payoff(get_weight(counts), counts, treatment ? restrict_treatment(root, *treatment) : assigned);
+      value.add_mean_payoff(get_weight(counts), counts, treatment ? restrict_treatment(root, *treatment) : assigned,
+                            factors_.at(key).compute_mean());
     }
     return value;
   }
@@ -62,7 +65,8 @@ class ValueEstimator {
     IntervalEstimate gain(settings_);
     for (const auto& [key, counts] : groups_) {
       const auto [root, assigned] = key;
-      gain.add_difference(get_weight(counts), counts, assigned, restrict_treatment(root, baseline));
+      gain.add_difference(get_weight(counts), counts, assigned, restrict_treatment(root, baseline),
+                          factors_.at(key).compute_mean());
     }
     return gain;
   }
@@ -93,31 +97,33 @@ class ValueEstimator {
   const Policy& policy_;
   const Settings& settings_;
   ClassCounts total_counts_;
-  std::map<const PolicyNode*, ClassCounts> stratum_counts_;               // By root.
-  std::map<std::pair<const PolicyNode*, uint32_t>, ClassCounts> groups_;  // By root and assigned treatment.
+  std::map<const PolicyNode*, ClassCounts> stratum_counts_;                         // By root.
+  std::map<std::pair<const PolicyNode*, uint32_t>, ClassCounts> groups_;            // By root and assigned treatment.
+  std::map<std::pair<const PolicyNode*, uint32_t>, PooledVarianceFactor> factors_;  // Of groups_.
 };
 
 // Returns the values of the assignment that gives the selected rows their rule's treatment, and all others the control.
+// `factors` are the variance factors of the other rows and of the selected ones.
 Json describe_cutoff_values(const Policy& policy, const Settings& settings, const DecisionCounts& counts,
-                            Range rule_indices) {
+                            Range rule_indices, const double* factors) {
   ValueEstimator estimator(policy, settings);
   for (size_t index = rule_indices.begin; index < rule_indices.end; ++index) {
     const PolicyCutoff& rule = policy.cutoffs[index];
-    estimator.add_rows(rule.stratum, rule.treatment.value_or(0), counts.selections[index]);
-    estimator.add_rows(rule.stratum, 0, subtract_counts(counts.scopes[index], counts.selections[index]));
+    estimator.add_rows(rule.stratum, rule.treatment.value_or(0), counts.selections[index], factors[1]);
+    estimator.add_rows(rule.stratum, 0, subtract_counts(counts.scopes[index], counts.selections[index]), factors[0]);
   }
   Json values = estimator.describe_values();
   values["name"] = policy.cutoffs[rule_indices.begin].name;
   return values;
 }
 
-Json describe_leaf(const Settings& settings, const PolicyNode& node, CountSpan counts) {
+Json describe_leaf(const Settings& settings, const PolicyNode& node, CountSpan counts, double variance_factor) {
   Json leaf = describe_leaf_rows(settings, node, counts);
   const auto list_uplifts = [&](const Settings& payoff_settings) {
     Json uplifts;
     for (uint32_t treatment = 0; treatment < settings.get_treatment_count(); ++treatment) {
       IntervalEstimate uplift(payoff_settings);
-      uplift.add_difference(1, counts, treatment, 0);
+      uplift.add_difference(1, counts, treatment, 0, variance_factor);
       uplifts.push_back(uplift.convert_to_json());
     }
     return uplifts;
@@ -214,7 +220,8 @@ struct RuleEvaluator {
 
 Json describe_count_values(const Policy& policy, const Settings& settings, std::span<const AssignedRows> groups) {
   ValueEstimator estimator(policy, settings);
-  for (const AssignedRows& group : groups) estimator.add_rows(group.leaf->stratum, group.treatment, group.counts);
+  for (const AssignedRows& group : groups)
+    estimator.add_rows(group.leaf->stratum, group.treatment, group.counts, group.variance_factor);
   return estimator.describe_values();
 }
 
@@ -242,22 +249,23 @@ Json describe_rule_rows(const CutoffSettings& cutoff, const PolicyCutoff& rule, 
 }
 
 Json build_evaluation(const Policy& policy, const Settings& settings, const PolicyCounter& counter,
-                      const Counters& counters, bool has_curves) {
+                      const Counters& counters, const VarianceFactors& factors, bool has_curves) {
   const DecisionCounts counts = counter.get_decision_counts(counters);
   Json evaluation = {{"counts", convert_counts_to_pairs(counts.total)}, {"cutoffs", Json::array()}};
   ValueEstimator estimator(policy, settings);
   for (size_t index = 0; index < policy.nodes.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];
     if (node.split) continue;
-    estimator.add_rows(node.stratum, node.treatment, counts.leaves[index]);
-    evaluation["leaves"].push_back(describe_leaf(settings, node, counts.leaves[index]));
+    estimator.add_rows(node.stratum, node.treatment, counts.leaves[index], factors[index]);
+    evaluation["leaves"].push_back(describe_leaf(settings, node, counts.leaves[index], factors[index]));
   }
   evaluation["value"] = estimator.describe_values();
   evaluation["cutoff_values"] = Json::array();
   for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) {
     if (policy.settings.cutoffs[index].objective != Objective::kUplift) continue;
     evaluation["cutoff_values"].push_back(
-        describe_cutoff_values(policy, settings, counts, counter.get_router().get_rule_indices(index)));
+        describe_cutoff_values(policy, settings, counts, counter.get_router().get_rule_indices(index),
+                               &factors[get_selection_group(policy, index, /*is_selected=*/false)]));
   }
   evaluation.update(monitor_decisions(policy, counter.get_router(), counts));
 

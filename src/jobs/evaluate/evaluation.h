@@ -4,6 +4,7 @@
 
 #include "jobs/evaluate/policy_counter.h"
 #include "jobs/evaluate/row_moments.h"
+#include "jobs/evaluate/variance_factors.h"
 
 namespace exactsplit {
 
@@ -12,7 +13,8 @@ struct AssignedRows {
   const PolicyNode* leaf = nullptr;
   uint32_t treatment = 0;
   ClassCounts counts;
-  GroupMoments moments;  // Only with sums.
+  GroupMoments moments;        // Only with sums.
+  double variance_factor = 1;  // The leaf's.
 };
 
 // Returns the member "value" of an evaluation of `groups`, which must have rows, by the payoffs of `settings`.
@@ -27,6 +29,6 @@ nlohmann::json describe_rule_rows(const CutoffSettings& cutoff, const PolicyCuto
 // Returns the members of an evaluation (docs/analysis.md) that follow from the sum of the `counters` of all shards.
 // `settings` are the policy's, with the design effect of the evaluated rows.
 nlohmann::json build_evaluation(const Policy& policy, const Settings& settings, const PolicyCounter& counter,
-                                const Counters& counters, bool has_curves);
+                                const Counters& counters, const VarianceFactors& factors, bool has_curves);
 
 }  // namespace exactsplit

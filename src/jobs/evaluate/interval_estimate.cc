@@ -18,7 +18,8 @@ double compute_upper_margin(double rate, double row_count) {
 
 }  // namespace
 
-void IntervalEstimate::add_mean_payoff(const Rational& weight, CountSpan counts, uint32_t treatment) {
+void IntervalEstimate::add_mean_payoff(const Rational& weight, CountSpan counts, uint32_t treatment,
+                                       double variance_factor) {
   const uint64_t row_count = count_treatment_rows(counts, treatment);
   if (row_count == 0) sum_.reset();
   if (!sum_) return;
@@ -28,7 +29,8 @@ void IntervalEstimate::add_mean_payoff(const Rational& weight, CountSpan counts,
   // The rate of the label that increases the sum.
   const double rate =
       static_cast<double>(count_label_rows(counts, treatment, slope > 0 ? kPositiveLabel : kNegativeLabel)) / row_count;
-  const double effective_row_count = static_cast<double>(row_count) / settings_.treatment.design_effect.get_d();
+  const double effective_row_count =
+      static_cast<double>(row_count) / (settings_.treatment.design_effect.get_d() * variance_factor);
   upper_margin_ = std::hypot(upper_margin_, slope * compute_upper_margin(rate, effective_row_count));
   lower_margin_ = std::hypot(lower_margin_, slope * compute_upper_margin(1 - rate, effective_row_count));
 }
@@ -44,10 +46,11 @@ void IntervalEstimate::add_unobserved_payoff(const Rational& weight, CountSpan c
   upper_bias_ += round_to_double(std::max(negative_term, positive_term) - term);
 }
 
-void IntervalEstimate::add_difference(const Rational& weight, CountSpan counts, uint32_t treatment, uint32_t baseline) {
+void IntervalEstimate::add_difference(const Rational& weight, CountSpan counts, uint32_t treatment, uint32_t baseline,
+                                      double variance_factor) {
   if (treatment == baseline) return;
-  add_mean_payoff(weight, counts, treatment);
-  add_mean_payoff(-weight, counts, baseline);
+  add_mean_payoff(weight, counts, treatment, variance_factor);
+  add_mean_payoff(-weight, counts, baseline, variance_factor);
 }
 
 nlohmann::json IntervalEstimate::convert_to_json() const {

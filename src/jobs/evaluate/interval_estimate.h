@@ -19,12 +19,14 @@ class IntervalEstimate {
   explicit IntervalEstimate(const Settings& settings) : settings_(settings) {}
 
   // Adds `weight` times the mean payoff of the rows of `treatment`. Without such rows the sum becomes undefined.
-  void add_mean_payoff(const Rational& weight, CountSpan counts, uint32_t treatment);
+  // `variance_factor` multiplies the design effect of these rows.
+  void add_mean_payoff(const Rational& weight, CountSpan counts, uint32_t treatment, double variance_factor = 1);
   // Replaces add_mean_payoff if `counts` has rows, but none of `treatment`. The estimate takes their pooled positive
   // rate, and the interval widens to admit every rate from 0 to 1.
   void add_unobserved_payoff(const Rational& weight, CountSpan counts, uint32_t treatment);
   // Adds `weight` times the mean payoff of `treatment` minus that of `baseline`, which is exactly 0 if they are equal.
-  void add_difference(const Rational& weight, CountSpan counts, uint32_t treatment, uint32_t baseline);
+  void add_difference(const Rational& weight, CountSpan counts, uint32_t treatment, uint32_t baseline,
+                      double variance_factor = 1);
 
   [[nodiscard]] const std::optional<Rational>& get_sum() const { return sum_; }
   // Returns {"estimate", "lower", "upper"}, or null if the sum is undefined.

@@ -56,8 +56,10 @@ OptionalEstimate subtract_estimates(OptionalEstimate first, const OptionalEstima
   return first;
 }
 
-MomentEstimator::MomentEstimator(const Settings& settings, std::vector<GroupMoments> groups, const GroupMoments& total)
-    : settings_(settings), groups_(std::move(groups)) {
+MomentEstimator::MomentEstimator(const Settings& settings, std::vector<GroupMoments> groups, const GroupMoments& total,
+                                 std::vector<double> variance_factors)
+    : settings_(settings), groups_(std::move(groups)), variance_factors_(std::move(variance_factors)) {
+  variance_factors_.resize(groups_.size(), 1);
   Int128 population_weight = 0;
   for (const GroupMoments& group : groups_) population_weight += sum_sampling_weights(group);
   population_weight_ = divide_sums(population_weight, 1);
@@ -88,8 +90,9 @@ OptionalEstimate MomentEstimator::estimate_assignment(const std::vector<Treatmen
     const double payoff = round_to_double(settings_.payoffs[treatment][kNegativeLabel] + spread * mean);
     const double slope = share * round_to_double(spread / convert_to_integer(sums.weight));
     estimate.value += share * payoff;
-    inverse_row_count += share * share * divide_sums(sums.squared_weight, sums.weight * sums.weight);
     for (const size_t index : group_indices) {
+      inverse_row_count += variance_factors_[index] * share * share *
+                           divide_sums(groups_[index][treatment].weighted.squared_weight, sums.weight * sums.weight);
       payoffs[index] = payoff;
       estimate.coefficients[{index, treatment}] = {-slope * round_to_double(mean), slope};
     }
@@ -133,22 +136,28 @@ nlohmann::json MomentEstimator::describe_interval(const OptionalEstimate& estima
   if (!estimate) return nullptr;
   double variance = 0;
   // The groups of a pool have one coefficient of w y, and share its added rows. So do all groups for k y.
-  std::map<std::tuple<uint32_t, size_t, double>, TreatmentSums> sums_by_slope;
+  std::map<std::tuple<uint32_t, size_t, double>, std::pair<TreatmentSums, double>>
+      sums_by_slope;  // With the greatest factor.
   for (const auto& [cell, coefficients] : estimate->coefficients) {
     const RowMoments& moments = groups_[cell.first][cell.second];
     if (moments.get_row_count() == 0) continue;
     const double* weighted = &coefficients[kWeightIndex];
     const double* sampled = &coefficients[kSamplingWeightIndex];
-    variance += round_to_double(sum_products(moments.weighted, weighted, weighted) +
-                                2 * sum_products(moments.mixed, weighted, sampled) +
-                                sum_products(moments.sampled, sampled, sampled));
-    sums_by_slope[{cell.second, kWeightIndex, weighted[1]}] += moments.weighted;
-    sums_by_slope[{cell.second, kSamplingWeightIndex, sampled[1]}] += moments.sampled;
+    const double factor = variance_factors_[cell.first];
+    variance += factor * round_to_double(sum_products(moments.weighted, weighted, weighted) +
+                                         2 * sum_products(moments.mixed, weighted, sampled) +
+                                         sum_products(moments.sampled, sampled, sampled));
+    for (const size_t index : {kWeightIndex, kSamplingWeightIndex}) {
+      auto& [sums, max_factor] = sums_by_slope[{cell.second, index, coefficients[index + 1]}];
+      sums += index == kWeightIndex ? moments.weighted : moments.sampled;
+      max_factor = std::max(max_factor, factor);
+    }
   }
   // An added subject has as many rows as the design effect says.
   const double design_effect = settings_.treatment.design_effect.get_d();
-  for (const auto& [key, sums] : sums_by_slope) {
-    const double row_effect = std::get<double>(key) * divide_sums(sums.squared_weight, sums.weight);
+  for (const auto& [key, entry] : sums_by_slope) {
+    const auto& [sums, factor] = entry;
+    const double row_effect = factor * std::get<double>(key) * divide_sums(sums.squared_weight, sums.weight);
     variance += kAddedRowCount * design_effect * typical_squared_amount_ * row_effect * row_effect;
   }
   const double margin = compute_simultaneous_quantile(candidate_count) * std::sqrt(design_effect * variance);

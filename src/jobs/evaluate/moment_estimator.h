@@ -34,7 +34,9 @@ struct TreatmentPool {
 class MomentEstimator {
  public:
   // `settings` must outlive the estimator. `total` has all rows of the job, which may be more than those of `groups`.
-  MomentEstimator(const Settings& settings, std::vector<GroupMoments> groups, const GroupMoments& total);
+  // `variance_factors` multiply the design effect of each group, and default to 1.
+  MomentEstimator(const Settings& settings, std::vector<GroupMoments> groups, const GroupMoments& total,
+                  std::vector<double> variance_factors = {});
 
   // Returns the mean payoff of all groups if each pool gets its treatment. A group in no pool has the payoff 0.
   [[nodiscard]] OptionalEstimate estimate_assignment(const std::vector<TreatmentPool>& pools) const;
@@ -48,6 +50,7 @@ class MomentEstimator {
  private:
   const Settings& settings_;
   std::vector<GroupMoments> groups_;
+  std::vector<double> variance_factors_;
   double population_weight_ = 0;       // The sum of k.
   double typical_squared_amount_ = 1;  // Of a row with y != 0, about the mean.
 };

@@ -25,18 +25,23 @@ class Assignment {
  public:
   explicit Assignment(const Policy& policy) : policy_(policy) {}
 
-  void add_group(const std::optional<std::string>& stratum, uint32_t treatment, const GroupMoments& group) {
-    accumulate_moments(group, groups_[{policy_.find_node(1, stratum), treatment}]);
+  void add_group(const std::optional<std::string>& stratum, uint32_t treatment, const GroupMoments& group,
+                 double variance_factor) {
+    const std::pair key(policy_.find_node(1, stratum), treatment);
+    accumulate_moments(group, groups_[key]);
+    factors_[key].add_rows(count_rows(convert_to_totals(group).counts), variance_factor);
   }
 
   [[nodiscard]] Json describe_values(const Settings& settings, const GroupMoments& total) const {
     std::vector<GroupMoments> groups;
     std::vector<TreatmentPool> pools;
+    std::vector<double> factors;
     for (const auto& [key, group] : groups_) {
       pools.push_back({{groups.size()}, key.second});
       groups.push_back(group);
+      factors.push_back(factors_.at(key).compute_mean());
     }
-    const MomentEstimator estimator(settings, std::move(groups), total);
+    const MomentEstimator estimator(settings, std::move(groups), total, std::move(factors));
     const OptionalEstimate value = estimator.estimate_assignment(pools);
     const OptionalEstimate control = estimate_constant(estimator, 0);
     OptionalEstimate best_single = control;
@@ -78,7 +83,8 @@ class Assignment {
   }
 
   const Policy& policy_;
-  std::map<std::pair<const PolicyNode*, uint32_t>, GroupMoments> groups_;  // By root and assigned treatment.
+  std::map<std::pair<const PolicyNode*, uint32_t>, GroupMoments> groups_;           // By root and assigned treatment.
+  std::map<std::pair<const PolicyNode*, uint32_t>, PooledVarianceFactor> factors_;  // Of groups_.
 };
 
 // Returns, for each of policy.cutoffs, the rows of its scope that it does not select.
@@ -120,10 +126,11 @@ class MomentEvaluator {
     return divide_weights(sum_sampling_weights(group), sum_sampling_weights(total_)) * row_count_;
   }
 
-  [[nodiscard]] Json describe_leaf(const PolicyNode& node, CountSpan counts, const GroupMoments& group) const {
+  [[nodiscard]] Json describe_leaf(const PolicyNode& node, CountSpan counts, const GroupMoments& group,
+                                   double variance_factor) const {
     Json leaf = describe_leaf_rows(settings_, node, counts);
     leaf["share"] = round_to_double(divide_weights(sum_sampling_weights(group), sum_sampling_weights(total_)));
-    const MomentEstimator estimator(settings_, {group}, total_);
+    const MomentEstimator estimator(settings_, {group}, total_, {variance_factor});
     const OptionalEstimate control = estimator.estimate_assignment({{{0}, 0}});
     for (uint32_t treatment = 0; treatment < group.size(); ++treatment) {
       const OptionalEstimate value = estimator.estimate_assignment({{{0}, treatment}});
@@ -171,7 +178,8 @@ Totals convert_to_totals(const GroupMoments& group) {
 Json describe_moment_values(const Policy& policy, const Settings& settings, std::span<const AssignedRows> groups,
                             const GroupMoments& total) {
   Assignment assignment(policy);
-  for (const AssignedRows& group : groups) assignment.add_group(group.leaf->stratum, group.treatment, group.moments);
+  for (const AssignedRows& group : groups)
+    assignment.add_group(group.leaf->stratum, group.treatment, group.moments, group.variance_factor);
   return assignment.describe_values(settings, total);
 }
 
@@ -209,7 +217,7 @@ void check_support(const Settings& settings, std::span<const AssignedRows> group
   constexpr size_t kMaxListedLeafCount = 10;
   if (!settings.sums->propensity_column) return;
   std::vector<std::string> findings;
-  for (const auto& [leaf, treatment, counts, moments] : groups) {
+  for (const auto& [leaf, treatment, counts, moments, variance_factor] : groups) {
     if (count_rows(counts) == 0 || count_treatment_rows(counts, treatment) > 0) continue;
     findings.push_back(fmt::format("none of the {} rows of leaf {} got its treatment {}", count_rows(counts),
                                    format_node_id(*leaf), quote_text(settings.treatment.values[treatment])));
@@ -250,7 +258,8 @@ void check_decision_weights(const Policy& policy, const Settings& settings, cons
 }
 
 Json build_moment_evaluation(const Policy& policy, const Settings& settings, const PolicyRouter& router,
-                             const DecisionCounts& counts, const std::vector<GroupMoments>& groups) {
+                             const DecisionCounts& counts, const std::vector<GroupMoments>& groups,
+                             const VarianceFactors& factors) {
   const MomentEvaluator evaluator(policy, settings, groups);
   const size_t node_count = policy.nodes.size();
   for (size_t index = 0; index < groups.size(); ++index) {
@@ -280,8 +289,8 @@ Json build_moment_evaluation(const Policy& policy, const Settings& settings, con
   for (size_t index = 0; index < node_count; ++index) {
     const PolicyNode& node = policy.nodes[index];
     if (node.split) continue;
-    tree.add_group(node.stratum, node.treatment, groups[index]);
-    evaluation["leaves"].push_back(evaluator.describe_leaf(node, counts.leaves[index], groups[index]));
+    tree.add_group(node.stratum, node.treatment, groups[index], factors[index]);
+    evaluation["leaves"].push_back(evaluator.describe_leaf(node, counts.leaves[index], groups[index], factors[index]));
   }
   evaluation["value"] = tree.describe_values(settings, evaluator.get_total());
 
@@ -301,8 +310,10 @@ Json build_moment_evaluation(const Policy& policy, const Settings& settings, con
           round_to_double(MomentEvaluator::divide_weights(weight, weight + sum_sampling_weights(remainders[index])));
       evaluation["cutoffs"].push_back(std::move(result));
       if (cutoff.objective != Objective::kUplift) continue;
-      assignment.add_group(rule.stratum, rule.treatment.value_or(0), selection);
-      assignment.add_group(rule.stratum, 0, remainders[index]);
+      assignment.add_group(rule.stratum, rule.treatment.value_or(0), selection,
+                           factors[get_selection_group(policy, cutoff_index, /*is_selected=*/true)]);
+      assignment.add_group(rule.stratum, 0, remainders[index],
+                           factors[get_selection_group(policy, cutoff_index, /*is_selected=*/false)]);
     }
     if (cutoff.objective != Objective::kUplift) continue;
     evaluation["cutoff_values"].push_back(assignment.describe_values(settings, evaluator.get_total()));

@@ -38,6 +38,7 @@ void check_decision_weights(const Policy& policy, const Settings& settings, cons
 
 // Like build_evaluation. Throws kInternal unless `groups` have the rows of `counts`.
 nlohmann::json build_moment_evaluation(const Policy& policy, const Settings& settings, const PolicyRouter& router,
-                                       const DecisionCounts& counts, const std::vector<GroupMoments>& groups);
+                                       const DecisionCounts& counts, const std::vector<GroupMoments>& groups,
+                                       const VarianceFactors& factors);
 
 }  // namespace exactsplit
