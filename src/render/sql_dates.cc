@@ -4,6 +4,7 @@
 
 #include <cctype>
 #include <map>
+#include <ranges>
 #include <vector>
 
 #include "input/cells/date_text.h"
@@ -25,14 +26,21 @@ constexpr std::string_view kSortableTimeFormat = R"(CASE
         + CAST(rpad(regexp_extract({text}[12:], '\.\d{{6}}(\d+)', 1), 3, '0') AS INTEGER) END)";
 
 constexpr std::string_view kDeclaredTimeFormat = R"(list_transform([{text}], lambda exactsplit_text: list_transform([
-      CASE WHEN typeof({cell}) = 'DATE' OR typeof({cell}) LIKE 'TIME%' THEN {sortable_time}
-      ELSE coalesce({formatted_time}, if(exactsplit_text[5] = '-' AND exactsplit_text NOT LIKE '% UTC', {sortable_time}, NULL)) END],
-      lambda exactsplit_time: CASE WHEN exactsplit_text IS NULL OR {is_missing_text} OR {is_missing_time} THEN NULL
+      CASE WHEN typeof({cell}) = 'DATE' OR typeof({cell}) LIKE 'TIME%' THEN {stored_time}
+      WHEN {is_ambiguous_number} THEN NULL
+      ELSE coalesce({formatted_time}, {iso_time}) END],
+      lambda exactsplit_time: CASE WHEN exactsplit_text IS NULL OR {is_missing_text} OR {is_missing_time}
+        OR lower(exactsplit_text) IN ({null_tokens}) OR exactsplit_text SIMILAR TO '\.[A-Za-z]' THEN NULL
         ELSE coalesce(exactsplit_time, {invalid_value}) END)[1])[1])";
+
+// As parse_exported_timestamp.
+constexpr std::string_view kExportedTimeFormat =
+    R"(list_transform([regexp_replace(exactsplit_text, '(:.*) (Z|[-+][\d:]+)$', '\1\2')], lambda exactsplit_iso:
+        if(exactsplit_iso[5] = '-' AND exactsplit_iso NOT SIMILAR TO '[^:]* UTC', {}, NULL))[1])";
 
 // strptime is not used, because it skips spaces and accepts fields of other lengths than parse_formatted_date does.
 constexpr std::string_view kFormattedTimeFormat =
-    R"(list_transform([regexp_extract(exactsplit_text, {pattern}, ['{names}'])], lambda exactsplit_fields:
+    R"(list_transform([regexp_extract({text}, {pattern}, ['{names}'])], lambda exactsplit_fields:
         1000 * CAST(epoch_us(TRY_CAST(if({hour} < 24, {year} || '-' || {month} || '-' || {day}
           || ' ' || {hour} || ':' || {minute} || ':' || {second}, NULL) AS TIMESTAMP)) AS HUGEINT))[1])";
 
@@ -59,8 +67,8 @@ std::string format_field_pattern(char directive, bool follows_number, std::strin
   return directive == 'y' || follows_number || precedes_digit ? R"((\d\d))" : R"((\d\d?))";
 }
 
-// Returns the time of exactsplit_text as parse_formatted_date does.
-std::string format_formatted_time(std::string_view format) {
+// Returns the time of the expression `cell_text` as parse_formatted_date does.
+std::string format_formatted_time(std::string_view format, std::string_view cell_text) {
   if (format.empty()) return "NULL";
   std::string pattern = "^";
   std::vector<std::string> names;
@@ -90,11 +98,11 @@ std::string format_formatted_time(std::string_view format) {
       fields[directive] = number;
     }
   }
-  return fmt::format(kFormattedTimeFormat, fmt::arg("pattern", format_sql_text(pattern + '$')),
-                     fmt::arg("names", fmt::join(names, "', '")), fmt::arg("year", fields.at('Y')),
-                     fmt::arg("month", fields.at('m')), fmt::arg("day", fields.at('d')),
-                     fmt::arg("hour", fields.at('H')), fmt::arg("minute", fields.at('M')),
-                     fmt::arg("second", fields.at('S')));
+  return fmt::format(kFormattedTimeFormat, fmt::arg("text", cell_text),
+                     fmt::arg("pattern", format_sql_text(pattern + '$')), fmt::arg("names", fmt::join(names, "', '")),
+                     fmt::arg("year", fields.at('Y')), fmt::arg("month", fields.at('m')),
+                     fmt::arg("day", fields.at('d')), fmt::arg("hour", fields.at('H')),
+                     fmt::arg("minute", fields.at('M')), fmt::arg("second", fields.at('S')));
 }
 
 }  // namespace
@@ -114,11 +122,24 @@ std::string format_sql_declared_time(std::string_view cell, std::string_view tex
   }
   const std::string is_missing_time =
       missing_times.empty() ? "false" : fmt::format("exactsplit_time IN ({})", fmt::join(missing_times, ", "));
-  return fmt::format(kDeclaredTimeFormat, fmt::arg("cell", cell), fmt::arg("text", text),
-                     fmt::arg("sortable_time", format_sql_sortable_time(cell, "exactsplit_text")),
-                     fmt::arg("formatted_time", format_formatted_time(rules.type.date_format)),
-                     fmt::arg("is_missing_text", is_missing_text), fmt::arg("is_missing_time", is_missing_time),
-                     fmt::arg("invalid_value", invalid_value));
+  const std::string& format = rules.type.date_format;
+  // As DeclaredDateSink::parse_stored_number.
+  const std::string is_ambiguous_number =
+      format.find('.') == std::string::npos
+          ? "false"
+          : fmt::format("typeof({}) SIMILAR TO 'FLOAT|DOUBLE|DECIMAL.*' AND {} IS NOT NULL", cell,
+                        format_formatted_time(format, "exactsplit_text || '0'"));
+  const std::string iso_time = contradicts_iso_order(format)
+                                   ? "NULL"
+                                   : fmt::format(kExportedTimeFormat, format_sql_sortable_time(cell, "exactsplit_iso"));
+  return fmt::format(
+      kDeclaredTimeFormat, fmt::arg("cell", cell), fmt::arg("text", text),
+      fmt::arg("stored_time", format_sql_sortable_time(cell, "exactsplit_text")), fmt::arg("iso_time", iso_time),
+      fmt::arg("is_ambiguous_number", is_ambiguous_number),
+      fmt::arg("null_tokens", fmt::join(kMissingNumberTexts | std::views::transform(format_sql_text), ", ")),
+      fmt::arg("formatted_time", format_formatted_time(format, "exactsplit_text")),
+      fmt::arg("is_missing_text", is_missing_text), fmt::arg("is_missing_time", is_missing_time),
+      fmt::arg("invalid_value", invalid_value));
 }
 
 std::string format_sql_time_text(std::string_view time) { return fmt::format(kTimeTextFormat, time); }

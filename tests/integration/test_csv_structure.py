@@ -3,6 +3,7 @@
 import csv
 import itertools
 import json
+import random
 
 import pyarrow.parquet
 import pytest
@@ -40,12 +41,21 @@ def test_row_numbers_or_trailing_delimiter_must_be_stated(
     assert cluster.compute_policy(write_csv_job(tmp_path, files, unnamed_field=unnamed_field)) == clean_policy
 
 
+def test_shuffled_row_numbers_must_be_stated_from_reader_version_6(cluster, clean_policy, tmp_path):
+    rows = [[*HEADER, "empty"], *random.Random(0).sample(NUMBERED_ROWS, len(ROWS))]
+    files = {"a.tsv": format_csv(rows, delimiter="\t")}
+    assert "input.csv.unnamed_field" in cluster.read_refusal(write_csv_job(tmp_path, files))
+    assert cluster.compute_policy(write_csv_job(tmp_path, files, unnamed_field="first")) == clean_policy
+    text = "age,accepted\n" + "".join(f"{age},1,\n" for age in range(20, 0, -1))
+    assert count_rows(cluster, tmp_path, text, reader_version=5) == 20
+
+
 def test_late_value_in_last_column_proves_row_numbers(cluster, clean_policy, tmp_path):
     rows = [[*HEADER, "sparse"], *NUMBERED_ROWS[:-1], [*NUMBERED_ROWS[-1][:-1], "called"]]
     assert cluster.compute_policy(write_csv_job(tmp_path, {"a.tsv": format_csv(rows, delimiter="\t")})) == clean_policy
 
 
-@pytest.mark.parametrize("ages", [[25], [25, 40, 41], [0.5 + index for index in range(20)], range(20, 0, -1)])
+@pytest.mark.parametrize("ages", [[25], [25, 40, 41], [0.5 + index for index in range(20)], [*range(20, 0, -1), 20]])
 def test_trailing_delimiter_after_other_numbers_is_read(cluster, tmp_path, ages):
     assert count_rows(cluster, tmp_path, "age,accepted\n" + "".join(f"{age},1,\n" for age in ages)) == len(ages)
 

@@ -63,7 +63,14 @@ def train_strata_policy(batch, cells, column_type, **members):
         ("date", pa.array([-1, 0, 10**9, 1688169600 * 10**9 + 10], pa.timestamp("ns"))),
         ("date", pa.array([-1, 0, 1688169600_500], pa.timestamp("ms", "America/New_York"))),
         ({"date": "%Y-%d-%m"}, pa.array([date(2023, 1, 2)])),
-        ({"date": "%Y-%d-%m"}, pa.array(["2023-01-02", "2023-1-2", "2023-01-13"])),
+        ({"date": "%Y-%d-%m"}, pa.array(["2023-01-02", "2023-1-2", "2023-13-01"])),
+        (
+            "date",
+            pa.array(["2023-07-01 14:30:00.367000 UTC", "2023-07-01 14:30:00.367 -0700", "2023-07-01 14:30:00 Z"]),
+        ),
+        ("date", pa.array(["2023-07-01 14:30:00.1234567 +05:30", "NA", "\\N", ".", ".b", "NULL"])),
+        ({"date": "%Y.%m"}, pa.array([2023.01, 2023.11, 2023.9])),
+        ({"date": "%Y.%m"}, pa.array(["2023.1", "2023.10"])),
         ({"date": "%Y%m%d"}, pa.array([20230701, 19000101, 9, None])),
         ({"date": "%Y%m%d"}, pa.array([20230701, float("nan")])),
         ({"date": "%d%b%y"}, pa.array(["1JUL68", "01jul69", "29Feb24"])),
@@ -81,7 +88,16 @@ def test_categories_of_declared_types_equal_apply(batch, column_type, cells):
         ("text", "true", True, "is not stored as text"),
         ("number", 1, 2**53, "is too large"),
         ("number", 1, "a", "is not a number"),
-        *(("date", "2023-07-01", cell, "is not of the type") for cell in ("2023/07/01", "2023-02-30", "NA", 20230701)),
+        *(
+            ("date", "2023-07-01", cell, "is not of the type")
+            for cell in ("2023/07/01", "2023-02-30", "pending", 20230701)
+        ),
+        *(
+            ("date", "2023-07-01", cell, "is not of the type")
+            for cell in ("2023-07-01 UTC", "2023-07-01 14:30Z UTC", "2023-07-01 14:30 PST")
+        ),
+        ({"date": "%Y-%d-%m"}, "2023-13-01", "2023-01-13", "is not of the type"),
+        ({"date": "%Y.%m"}, 2023.01, 2023.10, "is not of the type"),
         *(
             ({"date": "%d/%m/%Y %H:%M:%S"}, "2023-07-01", cell, "is not of the type")
             for cell in ("29/2/2023 0:0:0", "1/1/2023 24:0:0", "1/1/2023 0:0:60", "1/1/23 0:0:0", "1/1/2023  0:0:0")
@@ -99,7 +115,8 @@ def test_fails_for_cell_that_the_type_does_not_allow(batch, column_type, valid_c
 def test_date_filter_equals_apply(batch, threshold_policy, date_format):
     generator = random.Random(date_format)
     times = [datetime(1990, 1, 1) + timedelta(seconds=generator.randrange(2**31)) for _ in range(40)]
-    cells = [time.strftime(generator.choice([date_format, date_format, "%Y-%m-%dT%H:%M:%S"])) for time in times]
+    other_format = date_format if date_format.startswith("%Y-%d") else "%Y-%m-%dT%H:%M:%S"
+    cells = [time.strftime(generator.choice([date_format, date_format, other_format])) for time in times]
     batch.write_file("0.parquet", {"x": [1] * 42, "cell": ["pending", None, *cells], "kept": [0] + [1] * 41})
     for operator in ("<", "<=", "==", "!=", ">", ">=", "in"):
         operand = generator.sample(cells, 7) if operator == "in" else cells[times.index(sorted(times)[20])]

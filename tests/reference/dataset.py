@@ -156,11 +156,21 @@ def parse_time(value: Any) -> datetime | None:
     return time if time.tzinfo else time.replace(tzinfo=UTC)
 
 
-def parse_declared_date(text: str, column_type: Any) -> datetime | None:
+def parse_formatted_date(text: str, column_type: Any) -> datetime | None:
     """Unlike the program, this accepts unpadded numbers that touch each other, and any run of spaces."""
     if isinstance(column_type, dict):
         with contextlib.suppress(ValueError):
             return datetime.strptime(text, column_type["date"]).replace(tzinfo=UTC)
+    return None
+
+
+def parse_declared_date(text: str, column_type: Any, reader_version: int = 6) -> datetime | None:
+    if time := parse_formatted_date(text, column_type):
+        return time
+    if match := re.fullmatch(r"(.*:.*) (UTC|Z|[+-][0-9:]+)", text):
+        if reader_version < 6:
+            return None
+        text = match[1] + match[2].replace("UTC", "Z")
     return parse_time(text) if re.match(r"[0-9]{4}-[0-9]{2}-", text) else None
 
 
@@ -218,9 +228,24 @@ class CellReader:
             time = parse_time(cell)
         elif normalize_class(text := format_text(cell)) in ["", *missing_values]:
             return None
-        elif not (time := parse_declared_date(text, self.types[name])):
-            raise InputError(f"column {name!r}: value {text!r} is not of the type {self.types[name]}")
-        return None if time in [parse_declared_date(text, self.types[name]) for text in missing_values] else time
+        else:
+            time = self.parse_date_cell(text, name, is_stored_number=not isinstance(cell, (str, bytes)))
+        missing_times = [parse_declared_date(text, self.types[name], self.reader_version) for text in missing_values]
+        return None if time in missing_times else time
+
+    def parse_date_cell(self, text: str, name: str, is_stored_number: bool) -> datetime | None:
+        column_type = self.types[name]
+        time = parse_declared_date(text, column_type, self.reader_version)
+        if self.reader_version >= 6:
+            if MISSING_PATTERN.fullmatch(text.lower()):
+                return None
+            if isinstance(column_type, dict) and column_type["date"].startswith("%Y-%d"):
+                time = parse_formatted_date(text, column_type)
+            if is_stored_number and "." in text and parse_formatted_date(text + "0", column_type):
+                time = None
+        if not time:
+            raise InputError(f"column {name!r}: value {text!r} is not of the type {column_type}")
+        return time
 
     def read_declared_categories(self, tables: list[pa.Table], name: str) -> list[str]:
         if self.types[name] == "number":

@@ -38,6 +38,22 @@ def has_integer_operand(condition: Document, reader_version: int) -> bool:
     return reader_version >= 3 and type(value) is int and -(2**63) <= value < 2**64
 
 
+def parse_infinity(value: Any) -> float | None:
+    is_infinite = isinstance(value, str) and re.fullmatch(r"[+-]?inf(inity)?", value.strip(" \t").lower())
+    return float(value) if is_infinite else None
+
+
+def convert_infinite_operands(condition: Document, types: Document, reader_version: int) -> Document:
+    """A string such as "-inf" is a number for a column of that type, and in an ordering of an undeclared one."""
+    column_type, value = types.get(condition["column"]), condition["value"]
+    is_bound = column_type is None and reader_version >= 6 and condition["op"] not in ("==", "!=", "in")
+    if column_type != "number" and not is_bound:
+        return condition
+    if condition["op"] == "in":
+        return condition | {"value": [parse_infinity(element) or element for element in value]}
+    return condition | {"value": parse_infinity(value) or value}
+
+
 def list_equalities(condition: Document) -> list[Document]:
     return [condition | {"op": "==", "value": value} for value in condition["value"]]
 
@@ -101,7 +117,7 @@ def evaluate_cell(condition: Document, table: pa.Table, reader: CellReader, read
     cell = table[name][0].as_py()
     if not isinstance(value, str):
         number = reader.read_numbers([table], name)[0]
-        if reader_version >= 3 and abs(value) >= MIN_ROUNDED_INTEGER and number == float(value):
+        if reader_version >= 3 and MIN_ROUNDED_INTEGER <= abs(value) < np.inf and number == float(value):
             return evaluate_tie(condition, cell, reader_version)
         return not np.isnan(number) and compare(number, float(value))
     if reader.types.get(name) == "text":
@@ -127,9 +143,8 @@ def evaluate_cell(condition: Document, table: pa.Table, reader: CellReader, read
         digits = {value.lower().replace("-", "") for value in (text, operand)}
         if len(digits) == 1 and re.fullmatch("[0-9a-f]{32}", digits.pop()):
             raise InputError(f"column {name!r}: {text!r} and {operand!r} are two spellings of one UUID")
-    is_respelled = (
-        text != operand and parse_spelling(text) is not None and parse_spelling(text) == parse_spelling(operand)
-    )
+    parse = parse_infinity if reader_version >= 6 and parse_infinity(operand) else parse_spelling
+    is_respelled = text != operand and parse(text) is not None and parse(text) == parse(operand)
     if reader_version >= 4 and reader.format_version >= 2 and condition["op"] in ("==", "!=") and is_respelled:
         if is_csv_table(table):
             raise InputError(f"column {name!r}: {text!r} and {operand!r} are two spellings of one number")

@@ -15,7 +15,7 @@ import numpy as np
 import weights
 from canonical import compute_digest, encode_json, format_number
 from checked_columns import check_columns
-from filters import filter_tables, normalize_condition
+from filters import convert_infinite_operands, filter_tables, normalize_condition
 from fingerprint import compute_fingerprint
 from search import Document, Search
 from strata import Stratum, create_strata
@@ -145,6 +145,10 @@ def compute_policy(
     job: Document, job_directory: Path, manifest_paths: list[Path], exhaustive: bool, is_fingerprint: bool = False
 ) -> Document:
     format_version = job.get("format", 3)
+    job["input"]["filter"] = [
+        convert_infinite_operands(condition, job.get("types", {}), job["input"].get("reader_version", 6))
+        for condition in job["input"].get("filter", [])
+    ]
     settings = add_sum_settings(job, normalize_settings(job, format_version))
     label, treatment = settings.get("label") or settings["outcome"], settings["treatment"]
     if "constraints" in job:

@@ -28,7 +28,10 @@ std::string suggest_remedy(const std::string& text, const CellRules& rules) {
   const std::optional<NumberFormat> format = suggest_number_format({&text, 1});
   if (!format && rules.type.kind == TypeKind::kNumber)
     return "correct the value or the column's entry of types, or add the value to missing_values";
-  if (!format) return "correct the value, add it to missing_values, or list the column in categorical";
+  if (!format) {
+    return "correct the value; in a feature, a score or a filter's column it may instead be added to missing_values, "
+           "and a feature may be listed in categorical";
+  }
   const nlohmann::json options = encode_csv_syntax({*format});
   std::vector<std::string> assignments;
   for (const auto& [key, value] : options.items())

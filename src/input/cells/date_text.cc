@@ -3,6 +3,7 @@
 #include <arrow/util/value_parsing.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <regex>
 
 namespace exactsplit {
@@ -13,6 +14,20 @@ constexpr std::string_view kTimePattern = R"((?:(?:T|:|,? +)\d\d?[:.]\d\d.*)?)";
 bool matches_pattern(std::string_view text, const std::regex& pattern) {
   constexpr size_t kMaxDateBytes = 64;  // Also bounds the recursion of std::regex.
   return text.size() <= kMaxDateBytes && std::regex_match(text.begin(), text.end(), pattern);
+}
+
+// As parse_timestamp, but with nanoseconds in all years, as in SQL Server's 9999-12-31 23:59:59.9999999.
+std::optional<Timestamp> parse_wide_timestamp(std::string_view text) {
+  if (const std::optional<Timestamp> value = parse_timestamp(text)) return value;
+  constexpr size_t kFractionIndex = std::string_view("YYYY-MM-DD hh:mm:ss").size();
+  if (text.find('.') != kFractionIndex) return std::nullopt;
+  const size_t zone_index = std::min(text.find_first_not_of("0123456789", kFractionIndex + 1), text.size());
+  const auto seconds = parse_timestamp(fmt::format("{}{}", text.substr(0, kFractionIndex), text.substr(zone_index)));
+  const auto fraction =
+      parse_timestamp(fmt::format("1970-01-01 00:00:00{}", text.substr(kFractionIndex, zone_index - kFractionIndex)));
+  return seconds && fraction && text.find('.', zone_index) == std::string_view::npos
+             ? std::optional(*seconds + *fraction)
+             : std::nullopt;
 }
 
 }  // namespace
@@ -27,9 +42,19 @@ std::optional<Timestamp> parse_timestamp(std::string_view text) {
   return std::nullopt;
 }
 
-std::optional<Timestamp> parse_declared_date(std::string_view text, const ColumnType& type) {
+std::optional<Timestamp> parse_exported_timestamp(std::string_view text) {
+  if (const std::optional<Timestamp> value = parse_wide_timestamp(text)) return value;
+  const size_t space_index = text.rfind(' ');
+  if (space_index == std::string_view::npos || text.find(':') > space_index) return std::nullopt;
+  const std::string_view zone = text.substr(space_index + 1);
+  if (zone != "UTC" && zone.find_first_of("Z+-") != 0) return std::nullopt;
+  return parse_wide_timestamp(fmt::format("{}{}", text.substr(0, space_index), zone == "UTC" ? "Z" : zone));
+}
+
+std::optional<Timestamp> parse_declared_date(std::string_view text, const ColumnType& type, bool reads_exported_dates) {
   const auto value = type.date_format.empty() ? std::nullopt : parse_formatted_date(text, type.date_format);
-  return value ? value : parse_timestamp(text);
+  if (value) return value;
+  return reads_exported_dates ? parse_exported_timestamp(text) : parse_timestamp(text);
 }
 
 std::string get_date_pattern() {

@@ -11,8 +11,16 @@ namespace exactsplit {
 // Parses an ISO 8601 date, which means its midnight, or a timestamp. One with a time zone offset is converted to UTC.
 std::optional<Timestamp> parse_timestamp(std::string_view text);
 
-// Parses a cell or an operand of a column of the type date: by its format, or else as parse_timestamp does.
-std::optional<Timestamp> parse_declared_date(std::string_view text, const ColumnType& type);
+// As parse_timestamp, but the zone may also follow a space, and then be UTC, as databases export it.
+std::optional<Timestamp> parse_exported_timestamp(std::string_view text);
+
+// Returns whether the date format `format` reads some texts of ISO 8601 as other dates.
+inline bool contradicts_iso_order(std::string_view format) { return format.starts_with("%Y-%d"); }
+
+// Parses an operand or a missing value of a column of the type date: by its format, or else as
+// parse_exported_timestamp does. Without `reads_exported_dates`, that is parse_timestamp.
+std::optional<Timestamp> parse_declared_date(std::string_view text, const ColumnType& type,
+                                             bool reads_exported_dates = true);
 
 // Returns whether `text` is a month, a date or a timestamp in a common notation, such as 7/1/2023 or Dec-2015.
 bool resembles_date(std::string_view text);

@@ -90,6 +90,15 @@ std::optional<std::string> remove_number_formatting(std::string_view text, const
   return number;
 }
 
+bool is_accounting_zero(std::string_view text, const NumberFormat& format) {
+  text = trim_text(text);
+  const size_t formatted_size = text.size();
+  remove_affixes(text, format.symbols);
+  if (text.size() == formatted_size) return false;
+  remove_symbols(text, {});
+  return text == "-";
+}
+
 std::optional<double> parse_formatted_number(std::string_view text, const NumberFormat& format) {
   if (const std::optional<double> number = parse_number(text, format.decimal_separator)) return number;
   const std::optional<std::string> plain_text = remove_number_formatting(text, format);
@@ -119,7 +128,9 @@ std::optional<NumberFormat> suggest_number_format(std::span<const std::string> t
   }
   for (NumberFormat format : {NumberFormat{'.'}, {'.', ','}, {','}, {',', '.'}, {',', ' '}, {'.', ' '}, {'.', '\''}}) {
     format.symbols = symbols;
-    const auto is_number = [&](const std::string& text) { return parse_formatted_number(text, format).has_value(); };
+    const auto is_number = [&](const std::string& text) {
+      return parse_formatted_number(text, format) || is_accounting_zero(text, format);
+    };
     if (std::ranges::all_of(texts, is_number)) return format;
   }
   return std::nullopt;

@@ -15,6 +15,10 @@ namespace exactsplit {
 // symbols nor a thousands separator.
 std::optional<std::string> remove_number_formatting(std::string_view text, const NumberFormat& format);
 
+// Returns whether `text` is a dash with one of the format's symbols, such as "$-", as accounting formats print 0. A
+// dash alone may be a null.
+bool is_accounting_zero(std::string_view text, const NumberFormat& format);
+
 // As parse_number, but also for the numbers of remove_number_formatting.
 std::optional<double> parse_formatted_number(std::string_view text, const NumberFormat& format);
 

@@ -76,7 +76,7 @@ class DeclaredDateSink final : public ColumnSink {
   DeclaredDateSink(CellRules rules, RowPredicate is_ignored, ColumnSink& sink)
       : rules_(std::move(rules)), is_ignored_(std::move(is_ignored)), sink_(sink) {
     for (const std::string& text : rules_.missing_texts) {
-      if (const std::optional<Timestamp> value = parse_declared_date(text, rules_.type))
+      if (const std::optional<Timestamp> value = parse_declared_date(text, rules_.type, rules_.reads_exported_dates))
         missing_times_.push_back(*value);
     }
     std::ranges::sort(missing_times_);
@@ -91,7 +91,7 @@ class DeclaredDateSink final : public ColumnSink {
 
   void append_numbers(NumericBatch values) override {
     const auto convert_number = [this](double number) {
-      return std::isnan(number) ? std::nullopt : parse_cell(format_number(number));
+      return std::isnan(number) ? std::nullopt : parse_stored_number(format_number(number));
     };
     std::visit([&](auto numbers) { convert_cells(numbers, convert_number); }, values);
   }
@@ -124,10 +124,34 @@ class DeclaredDateSink final : public ColumnSink {
     }
   }
 
+  [[nodiscard]] bool is_row_ignored() const { return is_ignored_ && is_ignored_(row_count_); }
+
+  [[nodiscard]] bool is_null_token(std::string_view text) const {
+    return rules_.reads_exported_dates && std::isnan(parse_number(text).value_or(0));
+  }
+
+  // A number has lost the trailing zeros of its fraction, so with the format %Y.%m, 2023.1 may be October.
+  [[nodiscard]] OptionalTime parse_stored_number(const std::string& text) const {
+    const OptionalTime value = parse_cell(text);
+    if (!value || !rules_.reads_exported_dates || text.find('.') == std::string::npos ||
+        !parse_formatted_date(text + '0', rules_.type.date_format))
+      return value;
+    if (is_row_ignored()) return std::nullopt;
+    throw InvalidValueError(
+        row_count_,
+        fmt::format(
+            "value {0} is stored as a number, so it may be the date {0} or {0}0 of the type {1}; store it as a string",
+            text, convert_type_to_json(rules_.type).dump()));
+  }
+
   [[nodiscard]] OptionalTime parse_cell(std::string_view text) const {
     if (text.empty() || rules_.is_missing_text(text)) return std::nullopt;
-    const OptionalTime value = parse_declared_date(text, rules_.type);
-    if (value || (is_ignored_ && is_ignored_(row_count_))) return value;
+    const std::string& format = rules_.type.date_format;
+    // Otherwise one column could mix both orders of day and month.
+    const OptionalTime value = rules_.reads_exported_dates && contradicts_iso_order(format)
+                                   ? parse_formatted_date(text, format)
+                                   : parse_declared_date(text, rules_.type, rules_.reads_exported_dates);
+    if (value || is_null_token(text) || is_row_ignored()) return value;
     throw InvalidValueError(row_count_,
                             fmt::format("value {} is not of the type {}; correct the value or the column's entry of "
                                         "types, or add the value to missing_values",

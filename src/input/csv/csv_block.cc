@@ -42,6 +42,7 @@ class ColumnEncoder {
         syntax_(dialect.syntax),
         has_thousands_points_(reader_rules::kGroupedLiterals.applies_to(dialect.reader_version) &&
                               syntax_.number_format.thousands_separator == '.'),
+        reads_accounting_zero_(reader_rules::kAccountingZero.applies_to(dialect.reader_version)),
         header_{row_count, request.is_numeric ? ColumnEncoding::kFloat64 : ColumnEncoding::kText,
                 syntax_.number_format.decimal_separator} {
     request.is_numeric ? numbers_.reserve(row_count) : indices_.reserve(row_count);
@@ -86,7 +87,13 @@ class ColumnEncoder {
     std::string text = unquote_field(field, syntax_.escape);
     if (!has_invalid_number_ || is_missing_text(field)) return text;
     // The sink knows only the decimal separator.
-    return remove_number_formatting(text, syntax_.number_format).value_or(text);
+    return remove_formatting(text).value_or(text);
+  }
+
+  [[nodiscard]] std::optional<std::string> remove_formatting(std::string_view text) const {
+    std::optional<std::string> plain_text = remove_number_formatting(text, syntax_.number_format);
+    if (!plain_text && reads_accounting_zero_ && is_accounting_zero(text, syntax_.number_format)) return "0";
+    return plain_text;
   }
 
   void append_text(std::string_view field) {
@@ -121,7 +128,7 @@ class ColumnEncoder {
     if (parse_number_into(field, header_.decimal_separator, number)) return;
     field = strip_quotes(field);
     if (parse_number_into(field, header_.decimal_separator, number)) return;
-    const std::optional<std::string> plain_text = remove_number_formatting(field, syntax_.number_format);
+    const std::optional<std::string> plain_text = remove_formatting(field);
     if (!plain_text || !parse_number_into(*plain_text, header_.decimal_separator, number)) has_invalid_number_ = true;
   }
 
@@ -131,6 +138,7 @@ class ColumnEncoder {
       std::ranges::any_of(missing_texts_, [](const std::string& text) { return text.find(',') != std::string::npos; });
   const CsvSyntax& syntax_;
   bool has_thousands_points_;
+  bool reads_accounting_zero_;
   ColumnHeader header_;
   bool has_invalid_number_ = false;
   std::vector<double> numbers_;

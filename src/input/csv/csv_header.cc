@@ -113,13 +113,17 @@ size_t find_header_index(const std::vector<RecordShape>& records) {
   return is_data ? index - 1 : index;
 }
 
-// A few integers also ascend by chance, so those must be consecutive, and a single one must be 0 or 1.
-bool may_be_row_numbers(std::span<const RecordShape> rows) {
+// A few integers are also distinct by chance, so those must be consecutive, and a single one must be 0 or 1.
+bool may_be_row_numbers(std::span<const RecordShape> rows, uint32_t reader_version) {
   constexpr size_t kMinUnevenRowCount = 10;
-  for (size_t index = 0; index < rows.size(); ++index) {
-    const double number = rows[index].first_number;
-    if (!(number >= 0) || number != std::floor(number)) return false;
-    const double step = index == 0 ? 1 : number - rows[index - 1].first_number;
+  std::vector<double> numbers;
+  for (const RecordShape& row : rows) {
+    if (!(row.first_number >= 0) || row.first_number != std::floor(row.first_number)) return false;
+    numbers.push_back(row.first_number);
+  }
+  if (reader_rules::kShuffledRowNumbers.applies_to(reader_version)) std::ranges::sort(numbers);
+  for (size_t index = 1; index < numbers.size(); ++index) {
+    const double step = numbers[index] - numbers[index - 1];
     if (step < 1 || (step > 1 && rows.size() < kMinUnevenRowCount)) return false;
   }
   return rows.size() > 1 || rows.front().first_number <= 1;
@@ -136,8 +140,8 @@ void detect_unnamed_field(std::span<const RecordShape> rows, const CsvOptions& o
   if (options.unnamed_field != UnnamedField::kNone) return;
   if (holds_for_all_rows([](const RecordShape& row) { return row.filled_width < row.field_count; })) {
     candidate.unnamed_field = UnnamedField::kLast;
-    candidate.is_ambiguous =
-        reader_rules::kCsvRecordChecks.applies_to(options.reader_version) && may_be_row_numbers(rows);
+    candidate.is_ambiguous = reader_rules::kCsvRecordChecks.applies_to(options.reader_version) &&
+                             may_be_row_numbers(rows, options.reader_version);
     if (!candidate.is_ambiguous) return;
   }
   const auto is_out_of_order = [](double first, double second) { return !(first < second); };
@@ -306,7 +310,9 @@ std::vector<ColumnDescription> describe_csv_columns(const FileReader& reader, co
       ValueType& type = columns[index].type;
       if (is_zero_padded_integer(text)) type = ValueType::kZeroPaddedText;
       if (type == ValueType::kNumericText && !parse_number(text, '.') && !parse_number(text, ',') &&
-          !remove_number_formatting(text, options.syntax.number_format))
+          !remove_number_formatting(text, options.syntax.number_format) &&
+          !(reader_rules::kAccountingZero.applies_to(options.reader_version) &&
+            is_accounting_zero(text, options.syntax.number_format)))
         type = ValueType::kText;
     }
   }
