@@ -127,17 +127,18 @@ void FileCollector::finish_path(const std::string& path, bool has_content) {
   }
 }
 
-std::vector<std::string> FileCollector::take_uris(const CommitReader& read_commit) {
+std::vector<std::string> FileCollector::take_uris(const CommitReader& read_commit, const PrefixReader& read_prefix) {
   if (is_only_counting_) memory_.throw_shortage(std::max(listing_bytes_, object_bytes_), file_bytes_ + omitted_bytes_);
   if (checks_directories_ && !commit_paths_.empty()) {
     index_files();
     const auto identities = std::views::keys(files_by_identity_);
     check_no_removed_files(commit_paths_, {identities.begin(), identities.end()}, read_commit);
   }
-  skipped_files_.check_files([this](const std::string& identity) {
+  const auto is_read = [this](const std::string& identity) {
     index_files();
     return files_by_identity_.contains(identity);
-  });
+  };
+  skipped_files_.check_files(is_read, read_prefix);
   std::vector<std::string> uris;
   uris.reserve(files_.size());
   files_by_identity_.clear();

@@ -63,7 +63,7 @@ class FileCollector {
   void finish_path(const std::string& path, bool has_content);
 
   // Returns the sorted URIs. Calls FileListMemory::throw_shortage if files were only counted.
-  std::vector<std::string> take_uris(const CommitReader& read_commit);
+  std::vector<std::string> take_uris(const CommitReader& read_commit, const PrefixReader& read_prefix);
 
  private:
   struct File {
@@ -91,7 +91,7 @@ class FileCollector {
   std::unordered_map<std::string_view, const File*> files_by_identity_;
   size_t path_file_index_ = 0;  // The first file of the current path.
   DirectoryMarkers markers_;
-  SkippedFiles skipped_files_;
+  SkippedFiles skipped_files_{reader_version_};
   std::unordered_set<std::string> probed_uris_;
   std::set<std::string> commit_paths_;
   // The current path's root, and its directories with selected files or with a write in progress.

@@ -37,10 +37,16 @@ std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
   } catch (const std::filesystem::filesystem_error& error) {
     throw convert_listing_error(error);
   }
-  std::vector<std::string> uris = collector.take_uris([&](const std::string& uri) {
+  const auto read_commit = [&](const std::string& uri) {
     check_input_scope(uri, storage);
     return uri.starts_with(kS3Scheme) ? storage.get_s3_client().get_object(parse_s3_uri(uri)) : read_file(uri);
-  });
+  };
+  const auto read_prefix = [&](const std::string& uri, uint64_t max_size) {
+    if (!uri.starts_with(kS3Scheme)) return read_file_prefix(uri, max_size, storage);
+    check_input_scope(uri, storage);
+    return storage.get_s3_client().get_object_prefix(parse_s3_uri(uri), max_size).value_or("");
+  };
+  std::vector<std::string> uris = collector.take_uris(read_commit, read_prefix);
   for (const std::string& uri : uris) check_uri_encoding(uri);
   return uris;
 }

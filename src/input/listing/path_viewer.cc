@@ -117,7 +117,10 @@ PathListing list_once(const JobInput& input, const InputStorage& storage, FileLi
     check_input_scope(path, storage);
     return read_file(path);
   };
-  append_files(collector.take_uris(read_commit), indirect_paths, listing);
+  const auto read_prefix = [&](const std::string& path, uint64_t max_size) {
+    return read_file_prefix(path, max_size, storage);
+  };
+  append_files(collector.take_uris(read_commit, read_prefix), indirect_paths, listing);
   return listing;
 }
 

@@ -253,24 +253,51 @@ TEST_P(SchemeListingTest, DistinguishesHiddenSidecarsFromCompressedData) {
   EXPECT_THAT([&] { list_names({"t"}); }, is_refused("a.parquet.gzip\" would be skipped"));
 }
 
+TEST_P(SchemeListingTest, RefusesDataFileWithNameOfSidecarFromVersion6) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"Java.csv", ".NET.csv", "content"},   {"Java.parq", ".NET.parq", "content"},
+      {"a.csv", "._other.csv", "content"},   {"Java", ".NET", "y,x\n1,2\n"},
+      {"east", "_other", "Title\ry;x\r1;2"}, {"east", "_other", "PAR1\x15\x04\x15\x10"}};
+  for (size_t index = 0; index < cases.size(); ++index) {
+    const auto& [name, hidden_name, content] = cases[index];
+    const std::string root = fmt::format("t{}/", index);
+    create_files({root + name, root + hidden_name}, content);
+    EXPECT_THAT([&] { list_names({root}); }, is_refused(hidden_name + "\" has a hidden name")) << root;
+    EXPECT_EQ(list_names({root, root + hidden_name}).size(), 2) << root;
+    EXPECT_EQ(list_names({root}, 5).size(), 1) << root;
+  }
+}
+
+TEST_P(SchemeListingTest, SkipsMarkersAndSummariesBesideDataWithoutExtension) {
+  create_files({"t/000000_0"}, "y,x\n1,2\n");
+  create_files({"t/_SUCCESS"}, "{\n\"name\": \"a\",\n\"date\": 1,\n\"files\": []\n}");
+  create_files({"t/_metadata", "t/_common_metadata"}, "PAR1\x15\x04\x19\x2c");
+  create_files({"t/.DS_Store"}, ByteView("\0\0\0\1Bud1,\n,", 11));
+  create_files({"t/.gitignore", "t/.000000_0.crc"}, "*\n!.gitignore\n");
+  EXPECT_EQ(list_names({"t"}), Texts{"t/000000_0"});
+}
+
 TEST_P(SchemeListingTest, SkipsHiddenNamesWithoutData) {
-  create_files({"t/a.csv", "t/.a.csv.crc", "t/._a.csv", "t/.b.csv", "t/_metadata", "t/_logs/history.log",
-                "t/.ipynb_checkpoints/a-checkpoint.csv", "t/.hive-staging_1/-ext-1/a.csv", "t/__MACOSX/._a.csv",
-                "t/_decisions/_JOB", "t/_decisions/part-00000000.parquet"});
+  create_files({"t/a.csv", "t/.a.csv.crc", "t/._a.csv", "t/.b.csv.tmp", "t/_metadata", "t/_logs/history.log",
+                "t/.ipynb_checkpoints/a-checkpoint.csv", "t/.hive-staging_1/-ext-1/a.csv", "t/_decisions/_JOB",
+                "t/_decisions/part-00000000.parquet"});
   create_files({"t/_empty/a.csv"}, "");
+  create_files({"t/__MACOSX/._a.csv"}, ByteView("\0\5\26\7\0\2", 6));
   EXPECT_EQ(list_names({"t"}), Texts{"t/a.csv"});
 }
 
 TEST_P(SchemeListingTest, ExpandsWildcardsUnlessThePathExists) {
-  create_files({"t/a1.csv", "t/a[1].csv", "t/.b.csv", "t/notes", "t/m=1/c.csv", "t/m=2/d/e.csv", "u [x]/f.csv"});
+  create_files({"t/a1.csv", "t/a[1].csv", "t/notes", "t/m=1/c.csv", "t/m=2/d/e.csv", "u [x]/f.csv"});
   EXPECT_EQ(list_names({"t/*.csv"}), (Texts{"t/a1.csv", "t/a[1].csv"}));
   EXPECT_EQ(list_names({"t/a[1].csv"}), Texts{"t/a[1].csv"});
   EXPECT_EQ(list_names({"t/a[0-9].csv"}), Texts{"t/a1.csv"});
   EXPECT_EQ(list_names({"t/m=?/"}), (Texts{"t/m=1/c.csv", "t/m=2/d/e.csv"}));
   EXPECT_EQ(list_names({"t/**/[a-d]?csv"}), Texts{"t/m=1/c.csv"});
-  EXPECT_EQ(list_names({"*/.*.csv"}), Texts{"t/.b.csv"});
   EXPECT_EQ(list_names({"u [x]/*.csv"}), Texts{"u [x]/f.csv"});
   EXPECT_THAT([&] { list_names({"t/*.csv", "t/a1.*"}); }, is_refused("reached twice"));
+  create_files({"t/.b.csv"});
+  EXPECT_EQ(list_names({"*/.*.csv"}), Texts{"t/.b.csv"});
+  EXPECT_EQ(list_names({"t/*.csv"}, 5), (Texts{"t/a1.csv", "t/a[1].csv"}));
 }
 
 TEST(S3ListingTest, RefusesObjectThatIsAlsoReachedThroughRepeatedSlash) {
