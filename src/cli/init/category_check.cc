@@ -6,12 +6,25 @@
 
 #include "cli/client/job_client.h"
 #include "common/canonical_json.h"
+#include "input/cells/value_text.h"
 #include "model/category_spelling.h"
+#include "model/cell_rules.h"
 #include "model/job.h"
 #include "model/manifest_encoding.h"
 #include "model/null_tokens.h"
 
 namespace exactsplit {
+namespace {
+
+bool has_fraction_and_text(std::span<const std::string> categories) {
+  const auto is_fraction = [](const std::string& text) {
+    return text.find('.') != std::string::npos && parse_spelled_number(text);
+  };
+  return std::ranges::any_of(categories, is_fraction) &&
+         !std::ranges::all_of(categories, [](const std::string& text) { return parse_number(text).has_value(); });
+}
+
+}  // namespace
 
 void check_distinct_spellings(std::span<const std::string> values, std::string_view column_description,
                               std::string_view alternative, TypeKind type) {
@@ -28,7 +41,7 @@ void check_distinct_spellings(std::span<const std::string> values, std::string_v
   }
 }
 
-NullTokensByColumn check_categories(ClusterClient& client, nlohmann::json job, bool checks_spellings) {
+CategoryFindings check_categories(ClusterClient& client, nlohmann::json job, bool checks_spellings) {
   const nlohmann::json::json_pointer strata("/treatment/strata");
   if (job.contains(strata)) job["categorical"].push_back(job.at(strata));
   if (!job.contains("categorical")) return {};
@@ -36,22 +49,29 @@ NullTokensByColumn check_categories(ClusterClient& client, nlohmann::json job, b
   const nlohmann::json status = run_job(client, {.kind = "freeze", .job = job});
   const Settings settings = parse_job(job).settings;
   const Manifest manifest = decode_manifest(fetch_encoded_manifest(client, status.at("details").at("manifest")));
-  NullTokensByColumn null_tokens;
+  CategoryFindings findings;
   for (ManifestColumn column : manifest.columns) {
     const TypeKind type = settings.get_type(column.name).kind;
-    if (type == TypeKind::kUndeclared) check_unambiguous_categories(column.name, column.categories);
+    if (type == TypeKind::kUndeclared) {
+      check_unambiguous_categories(column.name, column.categories);
+      const auto compares_numbers = [&](const FilterCondition& condition) {
+        return condition.column == column.name && condition.is_numeric;
+      };
+      if (has_fraction_and_text(column.categories) && std::ranges::none_of(settings.filter, compares_numbers))
+        findings.text_columns.push_back(column.name);
+    }
     if (!checks_spellings) continue;
     // A filter or a stratum may name the token.
     const auto is_on_column = [&](const nlohmann::json& condition) { return condition.at("column") == column.name; };
     if (job.value(strata, "") != column.name &&
         std::ranges::none_of(job.at("input").value("filter", nlohmann::json::array()), is_on_column)) {
       for (const std::string_view token : kNullTokens) {
-        if (std::erase(column.categories, token) > 0) null_tokens[column.name].emplace_back(token);
+        if (std::erase(column.categories, token) > 0) findings.null_tokens[column.name].emplace_back(token);
       }
     }
     check_distinct_spellings(column.categories, "column " + quote_text(column.name), "pass --distinct-spellings", type);
   }
-  return null_tokens;
+  return findings;
 }
 
 }  // namespace exactsplit
