@@ -19,6 +19,16 @@ ReadingScope::ReadingScope(const std::string& job_id, RowRange rows, uint64_t re
   current_scope = this;
 }
 
+ReadingScope::ReadingScope(const ReadingScope& other, std::string_view uri, std::string_view file_version)
+    : ReadingScope(other.job_id_, other.rows_, other.record_checksum_, uri.empty() ? other.uri_ : uri,
+                   other.crashing_versions_, uri.empty() ? other.file_version_ : file_version) {
+  operation_count_ = other.operation_count_;
+}
+
+void ReadingScope::record_operation() {
+  if (current_scope != nullptr && current_scope->operation_count_ != nullptr) ++*current_scope->operation_count_;
+}
+
 ReadingScope::~ReadingScope() { current_scope = enclosing_; }
 
 const ReadingScope* ReadingScope::get_current() { return current_scope; }
@@ -26,9 +36,7 @@ const ReadingScope* ReadingScope::get_current() { return current_scope; }
 std::optional<ReadingScope> continue_reading_scope(const ReadingScope* scope, std::string_view uri,
                                                    std::string_view file_version) {
   if (scope == nullptr) return std::nullopt;
-  return std::make_optional<ReadingScope>(scope->get_job_id(), scope->get_rows(), scope->get_record_checksum(),
-                                          uri.empty() ? scope->get_uri() : uri, scope->get_crashing_versions(),
-                                          uri.empty() ? scope->get_file_version() : file_version);
+  return std::make_optional<ReadingScope>(*scope, uri, file_version);
 }
 
 }  // namespace exactsplit

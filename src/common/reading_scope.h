@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <optional>
 #include <set>
@@ -23,11 +24,14 @@ class ReadingScope {
   // The strings and `crashing_versions` must outlive the scope. Only an inventory request has the latter.
   ReadingScope(const std::string& job_id, RowRange rows, uint64_t record_checksum = 0, std::string_view uri = {},
                const CrashingVersions* crashing_versions = nullptr, std::string_view file_version = {});
-  // Continues another thread's scope on the calling thread.
-  ReadingScope(const ReadingScope& other)
-      : ReadingScope(other.job_id_, other.rows_, other.record_checksum_, other.uri_, other.crashing_versions_,
-                     other.file_version_) {}
+  // Continues another scope on the calling thread. A non-empty `uri` and its `file_version` replace those of `other`.
+  ReadingScope(const ReadingScope& other, std::string_view uri = {}, std::string_view file_version = {});
   ~ReadingScope();
+
+  // Makes record_operation increment `operation_count` in this scope, and in those that continue it from now on.
+  void count_operations(std::atomic<uint64_t>& operation_count) { operation_count_ = &operation_count; }
+  // Records that a system call or a request of the calling thread has advanced.
+  static void record_operation();
 
   // Returns the calling thread's scope, or null.
   static const ReadingScope* get_current();
@@ -45,11 +49,11 @@ class ReadingScope {
   std::string_view uri_;
   const CrashingVersions* crashing_versions_;
   std::string_view file_version_;
+  std::atomic<uint64_t>* operation_count_ = nullptr;
   const ReadingScope* enclosing_;
 };
 
-// Continues `scope`, unless it is null, on the calling thread. A non-empty `uri` and its `file_version` replace those
-// of `scope`, and must outlive the result.
+// Continues `scope`, unless it is null, on the calling thread. `uri` and `file_version` must outlive the result.
 [[nodiscard]] std::optional<ReadingScope> continue_reading_scope(const ReadingScope* scope, std::string_view uri = {},
                                                                  std::string_view file_version = {});
 

@@ -20,6 +20,7 @@
 
 #include "common/descriptor_budget.h"
 #include "common/hash.h"
+#include "common/reading_scope.h"
 #include "store/connection_queue.h"
 #include "store/request_pacer.h"
 #include "store/request_quota.h"
@@ -257,7 +258,7 @@ class S3Client::Implementation {
       if (outcome.IsSuccess()) {
         pacer.record_success();
         options_.retry_budget->add_tokens(options_.is_paced ? kFastRetriesPerPacedSuccess : 1);
-        ++success_count_;
+        ReadingScope::record_operation();
         return outcome;
       }
       const S3Error& error = outcome.GetError();
@@ -396,7 +397,6 @@ class S3Client::Implementation {
 
   [[nodiscard]] RequestQuota& get_quota() const { return *quota_; }
   [[nodiscard]] bool is_throttled() const { return std::chrono::steady_clock::now() < throttling_end_time_.load(); }
-  [[nodiscard]] uint64_t get_success_count() const { return success_count_; }
   [[nodiscard]] uint32_t get_backoff_factor() const {
     return throttling_monitor_.get_backoff_factor(std::chrono::steady_clock::now());
   }
@@ -526,7 +526,6 @@ class S3Client::Implementation {
   bool uses_plain_http_ = false;  // Set under scheme_flag_.
   std::atomic<std::chrono::steady_clock::time_point> throttling_end_time_;
   std::atomic<std::chrono::steady_clock::time_point> limit_end_time_;  // Only the server's throttling extends it.
-  std::atomic<uint64_t> success_count_ = 0;
   ThrottlingMonitor throttling_monitor_;
   std::mutex mutex_;
   std::shared_ptr<S3CredentialsProvider> credentials_;  // Constant after the first call of get_sdk_client.
@@ -708,8 +707,6 @@ bool S3Client::is_throttled() const { return implementation_->is_throttled(); }
 uint32_t S3Client::get_backoff_factor() const { return implementation_->get_backoff_factor(); }
 
 uint32_t S3Client::get_requests_per_read() { return implementation_->needs_confirmation() ? 2 : 1; }
-
-uint64_t S3Client::get_success_count() const { return implementation_->get_success_count(); }
 
 std::shared_ptr<S3Client> create_input_s3_client() {
   return std::make_shared<S3Client>(S3Options{.total_request_rate = get_configured_request_rate(),

@@ -127,9 +127,6 @@ class S3Client {
   // Returns the number of successful requests that one read needs at least: 2 if it is confirmed, else 1.
   [[nodiscard]] uint32_t get_requests_per_read();
 
-  // Returns the number of successful requests.
-  [[nodiscard]] uint64_t get_success_count() const;
-
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

@@ -4,6 +4,8 @@
 #include <set>
 #include <utility>
 
+#include "common/reading_scope.h"
+
 namespace exactsplit {
 namespace {
 
@@ -55,11 +57,15 @@ ThreadOperation& get_thread_operation() {
 FileOperationScope::FileOperationScope(const std::string& uri)
     : enclosing_uri_(get_thread_operation().replace_uri(&uri)) {}
 
-FileOperationScope::~FileOperationScope() { get_thread_operation().replace_uri(enclosing_uri_); }
+FileOperationScope::~FileOperationScope() {
+  get_thread_operation().replace_uri(enclosing_uri_);
+  ReadingScope::record_operation();
+}
 
 void FileOperationScope::record_progress() {
   ThreadOperation& operation = get_thread_operation();
   operation.replace_uri(operation.uri);
+  ReadingScope::record_operation();
 }
 
 std::vector<std::string> list_blocked_uris(std::chrono::milliseconds timeout) {

@@ -6,7 +6,6 @@
 
 #include "common/error_json.h"
 #include "worker/api/handler.h"
-#include "worker/inventory/inventory_service.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/relay/peer_client.h"
@@ -38,11 +37,7 @@ constexpr size_t kMaxCandidateCount = 3;
 // Waits until this worker stops running the job, or for `timeout`, and returns its progress then.
 std::optional<JobProgress> watch_local_job(ApiContext& context, const std::string& job_id, milliseconds timeout) {
   context.engine.wait_for_job(job_id, timeout);
-  std::optional<JobProgress> progress = context.engine.get_progress(job_id);
-  // An inventory has no tasks, and takes minutes if S3 throttles its requests.
-  if (progress && progress->phase == "inventory")
-    progress->activity_count = context.services.inventory_service.get_activity_count(job_id);
-  return progress;
+  return context.engine.get_progress(job_id);
 }
 
 // Follows one job for one request, on this worker or on another that runs it. Not thread-safe.
@@ -74,12 +69,17 @@ class JobWatcher {
     return root_progress && root_progress->state == "waiting" ? root_progress : progress;
   }
 
-  // Returns the plan's root and random other members, or the acceptor before the first plan.
+  // Returns the plan's root and random other members, or before the first plan the inventory's holder and the acceptor.
   std::vector<WorkerIdentity> find_candidates() {
     std::vector<WorkerIdentity> workers = context_.engine.load_members(record_);
     if (workers.empty()) {
       workers = context_.services.worker_directory.list_workers(kMaxListingAge);
-      std::erase_if(workers, [this](const WorkerIdentity& worker) { return worker.incarnation != record_.acceptor; });
+      const Incarnation holder = context_.engine.load_inventory_holder(record_);
+      const auto is_holder = [holder](const WorkerIdentity& worker) { return worker.incarnation == holder; };
+      std::erase_if(workers, [&](const WorkerIdentity& worker) {
+        return !is_holder(worker) && worker.incarnation != record_.acceptor;
+      });
+      std::ranges::partition(workers, is_holder);
     }
     std::erase(workers, context_.options.identity);
     if (workers.size() > kMaxCandidateCount) {

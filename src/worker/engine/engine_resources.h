@@ -9,6 +9,7 @@
 #include "worker/admission/resident_memory_monitor.h"
 #include "worker/engine/blocked_input_monitor.h"
 #include "worker/engine/event_loop.h"
+#include "worker/engine/inventory_claims.h"
 #include "worker/engine/job_engine.h"
 #include "worker/engine/worker_list_cache.h"
 #include "worker/exchange/exchange_dispatcher.h"
@@ -34,6 +35,7 @@ struct EngineResources {
         services.transport.send_frame(peer, Channel::kExchange, std::move(header), std::move(payload), flow_id,
                                       std::move(charge));
       }};
+  InventoryClaims inventory_claims{options, services};
   EventLoop event_loop;
   WorkerListCache worker_list_cache{services.worker_directory, event_loop, options.failure_timeout};
   ActivityArchive activity_archive{memory_budget.get_thread_count()};

@@ -27,7 +27,7 @@ class JobEngine::Implementation {
       : resources{std::move(options), services},
         crash_reporter_([this](const ReadingScope& scope) { report_crash(scope); }),
         scanner_(
-            services, resources.options.identity, resources.memory_budget,
+            services, resources.options.identity, resources.memory_budget, resources.inventory_claims,
             [this](const JobRecord& record) { adopt_job(record.id, record.checksum, /*is_new=*/false); },
             [this](const std::vector<std::string>& job_ids) { stop_finished_waiting_jobs(job_ids); }) {
     TemporaryFilePool::get_instance().set_disk_limit(resources.options.disk_limit);
@@ -347,7 +347,12 @@ void JobEngine::stop_job(const JobRecord& record) {
 std::optional<JobProgress> JobEngine::get_progress(const std::string& job_id) const {
   const std::lock_guard lock(implementation_->progress_mutex);
   const auto entry = implementation_->progress_by_job.find(job_id);
-  return entry == implementation_->progress_by_job.end() ? std::nullopt : std::optional(entry->second);
+  if (entry == implementation_->progress_by_job.end()) return std::nullopt;
+  JobProgress progress = entry->second;
+  // An inventory has no tasks, and takes minutes if S3 throttles its requests.
+  if (progress.phase == "inventory")
+    progress.activity_count = implementation_->resources.inventory_claims.get_activity_count(job_id);
+  return progress;
 }
 
 Timeline JobEngine::get_timeline(const std::string& job_id, uint64_t record_checksum) const {
@@ -358,6 +363,10 @@ std::vector<WorkerIdentity> JobEngine::load_members(const JobRecord& record) con
   const PlanPointer plan =
       RecoveryStore(implementation_->resources.services.store, record.id, record.checksum).load_latest_plan();
   return plan ? plan->list_members() : std::vector<WorkerIdentity>();
+}
+
+Incarnation JobEngine::load_inventory_holder(const JobRecord& record) const {
+  return implementation_->resources.inventory_claims.load_latest_claim(record).holder;
 }
 
 void JobEngine::wait_for_job(const std::string& job_id, std::chrono::milliseconds timeout) const {

@@ -107,6 +107,9 @@ class JobEngine {
   // Reads the job's latest plan from the store and returns its members, the root first.
   [[nodiscard]] std::vector<WorkerIdentity> load_members(const JobRecord& record) const;
 
+  // Reads from the store which worker takes the inventory of a job without a plan: its acceptor, unless that failed.
+  [[nodiscard]] Incarnation load_inventory_holder(const JobRecord& record) const;
+
   // Blocks until get_progress(job_id) would return nothing, or for `timeout`.
   void wait_for_job(const std::string& job_id, std::chrono::milliseconds timeout) const;
 

@@ -10,6 +10,7 @@
 #include "model/job.h"
 #include "step/job_context.h"
 #include "worker/admission/memory_budget.h"
+#include "worker/engine/inventory_claims.h"
 #include "worker/job_store/job_index.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -20,7 +21,6 @@
 namespace exactsplit {
 namespace {
 
-constexpr size_t kMaxScansWithoutPlan = 8;
 constexpr size_t kMaxEarlyScanRank = 16;
 // Workers that were started together have their leases by then, so one plan includes them all.
 constexpr std::chrono::milliseconds kStartupScanDelay{100};
@@ -31,11 +31,12 @@ constexpr uint64_t kMaxSmallRecordBytes = uint64_t{32} << 10;
 }  // namespace
 
 JobScanner::JobScanner(EngineServices services, WorkerIdentity identity, MemoryBudget& memory_budget,
-                       std::function<void(const JobRecord&)> adopt_job,
+                       InventoryClaims& inventory_claims, std::function<void(const JobRecord&)> adopt_job,
                        std::function<void(const std::vector<std::string>&)> handle_listing)
     : services_(services),
       identity_(std::move(identity)),
       memory_budget_(memory_budget),
+      inventory_claims_(inventory_claims),
       adopt_job_(std::move(adopt_job)),
       handle_listing_(std::move(handle_listing)),
       thread_([this](const std::stop_token& stop_token) { run_scans(stop_token); }) {}
@@ -87,14 +88,15 @@ void JobScanner::scan_jobs() {
   scan_time_ = std::chrono::steady_clock::now();
   if (!job_ids.empty()) services_.worker_directory.mark_busy();
   handle_listing_(job_ids);
+  inventory_claims_.retain_jobs(job_ids);
   std::erase_if(scan_counts_, [&](const auto& entry) { return std::ranges::count(job_ids, entry.first) == 0; });
-  for (const std::string& job_id : job_ids) ++scan_counts_[job_id];
+  for (const std::string& job_id : job_ids) ++scan_counts_[job_id].total_count;
   const auto try_job = [&](size_t index, const auto& function) {
     const std::string& job_id = job_ids[index];
-    const size_t scan_count = std::as_const(scan_counts_).at(job_id);
+    const size_t scan_count = std::as_const(scan_counts_).at(job_id).total_count;
     if (scan_count == 1 && !is_first_scan_) return;  // Most jobs end before the next scan.
     try {
-      function(job_id, scan_count);
+      function(job_id);
     } catch (const std::exception& exception) {
       if (std::has_single_bit(scan_count)) log_warning(job_id, "cannot resume the job: {}", exception.what());
     }
@@ -102,11 +104,9 @@ void JobScanner::scan_jobs() {
   std::vector<ScannedJob> jobs(job_ids.size());
   services_.job_store.scan_in_batches(
       jobs.size(),
-      [&](size_t index) { try_job(index, [&](const std::string& job_id, size_t) { jobs[index] = load_job(job_id); }); },
+      [&](size_t index) { try_job(index, [&](const std::string& job_id) { jobs[index] = load_job(job_id); }); },
       [&](size_t index) {
-        try_job(index, [&](const std::string& job_id, size_t scan_count) {
-          scan_job(job_id, std::move(jobs[index]), scan_count);
-        });
+        try_job(index, [&](const std::string& job_id) { scan_job(job_id, std::move(jobs[index])); });
       });
 }
 
@@ -157,15 +157,22 @@ bool JobScanner::is_running_epoch(const WorkerIdentity& member, const std::strin
   return !progress.is_null() && progress.at("epoch").get<uint64_t>() >= epoch;
 }
 
-void JobScanner::scan_job(const std::string& job_id, ScannedJob job, size_t scan_count) {
+bool JobScanner::is_inventory_advancing(const JobRecord& record, const std::vector<WorkerIdentity>& workers) {
+  const InventoryClaims::Claim claim = inventory_claims_.load_latest_claim(record);
+  const auto holder = std::ranges::find(workers, claim.holder, &WorkerIdentity::incarnation);
+  return holder != workers.end() &&
+         inventory_claims_.is_advancing(record.id, claim, fetch_progress(*holder, record.id));
+}
+
+void JobScanner::scan_job(const std::string& job_id, ScannedJob job) {
   auto [record, plan] = std::move(job);
   if (!record) return;
   const auto is_responsible = [&](const WorkerIdentity& worker) {
     return plan ? plan->find_slot(worker.incarnation).has_value() : worker.incarnation == record->acceptor;
   };
-  // The acceptor may hold a lease and yet be unable to write. Attempts are spaced, because each repeats the
-  // inventory.
-  const bool is_plan_overdue = !plan && scan_count >= kMaxScansWithoutPlan && std::has_single_bit(scan_count);
+  // The acceptor may hold a lease and yet be unable to write.
+  ScanCounts& counts = scan_counts_.at(job_id);
+  const bool is_plan_overdue = !plan && counts.total_count >= counts.overdue_count;
   // A responsible worker may not know the job, if a put that seemed to fail took effect.
   if (is_responsible(identity_)) return adopt_job_(*record);
   auto workers = services_.worker_directory.list_workers(std::chrono::seconds(1 + rank_ * rank_));
@@ -181,6 +188,8 @@ void JobScanner::scan_job(const std::string& job_id, ScannedJob job, size_t scan
       (plan ? is_running_epoch(*responsible, job_id, plan->get_epoch()) : is_healthy(*responsible))) {
     return;
   }
+  if (!plan && is_inventory_advancing(*record, workers)) return;
+  if (is_plan_overdue) counts.overdue_count = 2 * counts.total_count;
   if (is_plan_overdue && rank_ >= kMaxQueuedJobAdopterCount && responsible != workers.end()) {
     const nlohmann::json progress = fetch_progress(*responsible, job_id);
     if (!progress.is_null() && progress.at("detail") == kBusyWorkersDetail) return;

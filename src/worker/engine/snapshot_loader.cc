@@ -82,10 +82,15 @@ PlanPointer SnapshotLoader::store_plan(const PlanPointer& plan) {
   return get_recovery_store().store_plan(plan);
 }
 
-void SnapshotLoader::run_inventory_attempt(bool is_new_job, const std::function<void(FileListMemory&)>& attempt) {
+void SnapshotLoader::run_inventory_attempt(bool is_new_job,
+                                           const std::function<void(TaskRunner&, FileListMemory&)>& attempt) {
   if (!is_new_job) check_inventory_crashes();
-  const ReadingScope scope(definition_.get_job_id(), {}, definition_.get_record_checksum());
-  file_list_runner_.run_attempt(attempt);
+  file_list_runner_.run_attempt([&](FileListMemory& memory) {
+    const auto activity = resources_.inventory_claims.begin_attempt(definition_.get_job_id(), task_queue_);
+    ReadingScope scope(definition_.get_job_id(), {}, definition_.get_record_checksum());
+    scope.count_operations(activity->get_operation_count());
+    attempt(*activity, memory);
+  });
 }
 
 wire::JobSummary SnapshotLoader::summarize_job(bool is_new_job) {
@@ -99,8 +104,10 @@ wire::JobSummary SnapshotLoader::summarize_job(bool is_new_job) {
     check_legacy_inventory(resources_.services.store, resources_.options.storage, resources_.services.job_store,
                            definition_.load_record(), digest);
   };
-  run_inventory_attempt(is_new_job, [&](FileListMemory& memory) {
-    summary = create_summary(inventories.pin_inventory(*definition_.load_record(), *definition_.load_job(), task_queue_,
+  if (!is_new_job && !definition_.load_job()->input.inventory)
+    resources_.inventory_claims.wait_for_claim(*definition_.load_record(), task_queue_);
+  run_inventory_attempt(is_new_job, [&](TaskRunner& task_runner, FileListMemory& memory) {
+    summary = create_summary(inventories.pin_inventory(*definition_.load_record(), *definition_.load_job(), task_runner,
                                                        memory, is_new_job, check_digest));
   });
   lock.lock();
@@ -200,8 +207,8 @@ void SnapshotLoader::complete_snapshot(const LoadStoreSnapshot& request, bool is
   InventoryService& inventories = resources_.services.inventory_service;
   if (const std::string& digest = snapshot.job.inventory_digest(); !inventories.has_inventory(digest)) {
     dataset_loader_.restore_inventory();
-    run_inventory_attempt(is_new_job, [&](FileListMemory& memory) {
-      inventories.restore_inventory(*definition_.load_record(), digest, task_queue_, memory);
+    run_inventory_attempt(is_new_job, [&](TaskRunner& task_runner, FileListMemory& memory) {
+      inventories.restore_inventory(*definition_.load_record(), digest, task_runner, memory);
     });
   }
   const std::vector<wire::CrashRecord> crashes = get_recovery_store().load_crashes();

@@ -43,8 +43,8 @@ class SnapshotLoader {
   }
 
  private:
-  // Runs an `attempt` that may build the job's inventory, so that a crash in it is recorded.
-  void run_inventory_attempt(bool is_new_job, const std::function<void(FileListMemory&)>& attempt);
+  // Runs an `attempt` that may build the job's inventory, so that its progress and a crash in it are recorded.
+  void run_inventory_attempt(bool is_new_job, const std::function<void(TaskRunner&, FileListMemory&)>& attempt);
   // Throws kRefused if a file has crashed its inspectors, and kUnavailable while another worker should try first.
   void check_inventory_crashes();
   // Throws kRefused if `crashes` show that some rows cannot be read.

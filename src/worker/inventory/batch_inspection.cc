@@ -148,7 +148,8 @@ InspectFilesRequest create_batch_request(const nlohmann::json& job_document, std
   InspectFilesRequest request{.job = job_document};
   for (const InputFile& file : files) {
     request.uris.push_back(file.uri);
-    if (is_plain_path(files.front().uri)) request.versions.push_back(file.version);
+    request.versions.push_back(file.version);
+    request.sizes.push_back(file.size_bytes);
   }
   return request;
 }

@@ -53,13 +53,16 @@ struct InspectFilesRequest {
 
   nlohmann::json job;
   std::vector<std::string> uris;
-  // Empty, or the listed version of each file. The response then omits the files of which the receiver lacks that.
+  // Empty, or the listed version and size of each file. The response omits a plain path whose version the receiver
+  // lacks.
   std::vector<std::string> versions;
+  std::vector<uint64_t> sizes;
   bool is_optional = false;     // The sender can inspect the files itself, so the receiver waits for nothing.
   bool stores_footers = false;  // `uris` are whole batches of a FooterRecorder.
   uint64_t worker_count = 1;    // Of those that inspect at the same time.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectFilesRequest, job, uris, versions, is_optional, stores_footers, worker_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(InspectFilesRequest, job, uris, versions, sizes, is_optional,
+                                                stores_footers, worker_count)
 
 // Calls read_column_order for a file that the sender cannot read.
 struct ColumnOrderRequest {

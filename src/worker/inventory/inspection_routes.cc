@@ -39,8 +39,10 @@ InspectedFiles inspect_requested_files(const InspectFilesRequest& request, const
   for (size_t index = 0; index < request.uris.size(); ++index) {
     const std::string& uri = request.uris[index];
     const bool has_version = index < request.versions.size();
-    if (has_version && !has_listed_version(storage, uri, request.versions[index])) continue;
-    files.push_back({.uri = uri, .version = has_version ? request.versions[index] : "", .size_bytes = UINT64_MAX});
+    if (has_version && is_plain_path(uri) && !has_listed_version(storage, uri, request.versions[index])) continue;
+    files.push_back({.uri = uri,
+                     .version = has_version ? request.versions[index] : "",
+                     .size_bytes = index < request.sizes.size() ? request.sizes[index] : UINT64_MAX});
   }
   const auto rate_share = storage.s3_client ? storage.s3_client->divide_request_rate(request.worker_count) : nullptr;
   return {inspect_batch(std::move(files), parse_job(request.job).input.csv, storage, LocalPin::kContent,

@@ -92,6 +92,7 @@ nlohmann::json InspectionPool::send_document(const WorkerIdentity& peer, const H
   const auto append_chunk = [&](ByteView chunk) {
     if (deadline != nullptr && std::chrono::steady_clock::now() > deadline->load())
       throw_unavailable("the inspection has exceeded its timeout");
+    ReadingScope::record_operation();  // A peer whose input blocks ends its response.
     body.append(chunk);
   };
   try {

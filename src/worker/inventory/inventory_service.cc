@@ -13,7 +13,6 @@
 #include "store/content_object.h"
 #include "store/object_format.h"
 #include "worker/inventory/file_inspector.h"
-#include "worker/inventory/inventory_activity.h"
 #include "worker/job_store/job_store.h"
 #include "worker/relay/object_relay.h"
 #include "worker/runtime/not_found_error.h"
@@ -157,17 +156,11 @@ std::shared_ptr<const Inventory> InventoryService::pin_inventory(
 std::shared_ptr<const Inventory> InventoryService::create_job_inventory(const JobRecord& record,
                                                                         TaskRunner& task_runner,
                                                                         FileListMemory& memory) {
-  const auto activity = std::make_shared<InventoryActivity>(task_runner, file_inspector_.get_storage().s3_client);
-  {
-    const std::scoped_lock lock(activity_mutex_);
-    std::erase_if(activities_by_job_, [](const auto& entry) { return entry.second.expired(); });
-    activities_by_job_[record.id] = activity;
-  }
   if (!record.listing_refusal.empty()) throw_refused("{}", record.listing_refusal);
   const std::optional<PathView> view =
       record.listing.empty() ? std::nullopt : std::optional(load_view(record.listing, memory));
   const nlohmann::json document = job_store_.complete_job_document(record);
-  auto inventory = create_inventory(document, *activity, memory, view ? &*view : nullptr, record.table_commit);
+  auto inventory = create_inventory(document, task_runner, memory, view ? &*view : nullptr, record.table_commit);
   if (inventory->table && !record.table_commit && record.default_reader_version > kReaderVersionOfRelease06) {
     if (const JobInput input = parse_job(document).input; may_select_current_s3_table(input)) {
       throw_refused(
@@ -177,13 +170,6 @@ std::shared_ptr<const Inventory> InventoryService::create_job_inventory(const Jo
     }
   }
   return inventory;
-}
-
-uint64_t InventoryService::get_activity_count(const std::string& job_id) {
-  const std::scoped_lock lock(activity_mutex_);
-  const auto entry = activities_by_job_.find(job_id);
-  const auto activity = entry == activities_by_job_.end() ? nullptr : entry->second.lock();
-  return activity ? activity->get_activity_count() : 0;
 }
 
 void InventoryService::restore_inventory(const JobRecord& record, const std::string& digest, TaskRunner& task_runner,

@@ -1,9 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
-#include <mutex>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
@@ -18,7 +16,6 @@
 namespace exactsplit {
 
 class FileInspector;
-class InventoryActivity;
 class JobStore;
 class ObjectRelay;
 class Store;
@@ -81,9 +78,6 @@ class InventoryService {
   // Calls try_retain_small_content.
   bool try_retain_small_inventory(const Inventory& inventory);
 
-  // Returns the progress of this worker's running attempt to build the job's inventory, or 0. Does not block.
-  [[nodiscard]] uint64_t get_activity_count(const std::string& job_id);
-
  private:
   PathView load_view(const std::string& token, FileListMemory& memory);
   std::shared_ptr<const Inventory> create_job_inventory(const JobRecord& record, TaskRunner& task_runner,
@@ -98,8 +92,6 @@ class InventoryService {
   const FileInspector& file_inspector_;
   const uint64_t cache_bytes_;
   LruCache<Inventory> inventories_;
-  std::mutex activity_mutex_;
-  std::map<std::string, std::weak_ptr<const InventoryActivity>> activities_by_job_;
 };
 
 }  // namespace exactsplit
