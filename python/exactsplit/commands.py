@@ -152,6 +152,8 @@ class Commands:
         document = json.loads(self._run_command([*arguments, "--json"], data, options))
         if message := WARNINGS_BY_TRAINING_OVERLAP.get(document.get("training_overlap")):
             warn_caller(message)
+        elif document.get("is_improvement") and document["training_overlap"] == "unknown":
+            warn_caller("the compared rows are not verified as a holdout, so training rows may cause the improvement")
         return dict(document)
 
 

@@ -104,6 +104,17 @@ def test_refuses_ramp_up_that_changes_only_the_size_of_rare_amounts(cluster, tmp
     check_evaluations(cluster, write_rows(tmp_path, OUTCOME_JOB, rows), 'depends on column "id"')
 
 
+@pytest.mark.parametrize("scenario", [name for name, (*_, text) in SCENARIOS.items() if text])
+def test_few_extreme_amounts_hide_no_finding(cluster, tmp_path, scenario):
+    create_scenario_rows, check_columns, training_text, evaluation_text = SCENARIOS[scenario]
+    rows = create_scenario_rows()
+    rows["accepted"] *= np.random.default_rng(1).integers(50, 150, len(rows))
+    rows.loc[rows.groupby("holdout").sample(2, random_state=1).index, "accepted"] = 10**6
+    job_path = write_rows(tmp_path, OUTCOME_JOB | {"tree": {"max_depth": 0}}, rows, check_columns=check_columns)
+    check_verdict(cluster, ["run", job_path], training_text)
+    check_evaluations(cluster, job_path, evaluation_text)
+
+
 def test_refuses_customers_that_share_only_the_size_of_their_amounts(cluster, tmp_path):
     rows, random = create_panel(4), np.random.default_rng(1)
     sizes = random.lognormal(4, 1, ROW_COUNT)[rows.customer_id]

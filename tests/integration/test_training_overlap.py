@@ -7,9 +7,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from deployment import Deployment
+from exactsplit import compare_policies, run_local_job
 from holdout_rows import TRANSFORMATIONS, create_rows, transform_job
 from support.jobs import write_job
-from support.program import read_json
+from support.program import PROGRAM, read_json
 from test_gc import ALL_KINDS, run_gc
 from users import create_user
 
@@ -67,6 +68,16 @@ def test_new_amounts_with_the_training_row_counts_promote(cluster, tmp_path, tra
         tables.append(table)
     result = compare_on_rows(cluster, tmp_path, job, tables[:2], tables[2], {"max_depth": 0})
     assert (result["training_overlap"], result["is_improvement"]) == ("unknown", True)
+
+
+def test_python_client_warns_of_improvement_on_unverified_rows():
+    options = {"program": PROGRAM, "options": ["--threads=2"]}
+    old, new = (
+        run_local_job(JOB | {"tree": {"max_depth": 0}}, create_table(4000, uplift).to_pandas(), **options).policy
+        for uplift in (-0.2, 0.2)
+    )
+    with pytest.warns(match="not verified as a holdout"):
+        assert compare_policies(old, new, create_table(4000, 0.2, 1).to_pandas(), value=True, **options).is_improvement
 
 
 @pytest.mark.parametrize("has_entry_of_earlier_release", [False, True])

@@ -4,6 +4,7 @@ Totals have the shape [..., treatment, 7]: the rows with y = 0, the other rows, 
 """
 
 import math
+import statistics
 from dataclasses import dataclass, replace
 from fractions import Fraction
 
@@ -191,10 +192,13 @@ class SumSearch(Search):
         """The second condition of the confounding check."""
         totals = self.sum_groups(groups, groups.max() + 1, rows)
         totals = totals[totals[:, :, 2].sum(1) > 0]
-        weights, pooled = totals[:, :, 2].sum(0) * Fraction(1), totals.sum((0, 1))
+        weights = totals[:, :, 2].sum(0) * Fraction(1)
         predicted_means = [compute_mean(group.sum(0)) for group in totals] @ totals[:, :, 2] / weights
-        mean, (a, _, b, c) = compute_mean(pooled), pooled[3:]
-        variances = self.design_effect * (c - 2 * mean * b + mean**2 * a) / a * totals[:, :, 3].sum(0) / weights**2
+        row_variances = []
+        for pooled in totals.sum(1) if "outcome" in self.settings else [totals.sum((0, 1))]:
+            mean, (a, _, b, c) = compute_mean(pooled), pooled[3:]
+            row_variances.append((c - 2 * mean * b + mean**2 * a) / a)
+        variances = self.design_effect * statistics.median_low(row_variances) * totals[:, :, 3].sum(0) / weights**2
         return any((predicted_means - predicted_means[0]) ** 2 > variances + variances[0])
 
     def check_balance(self, column_name: str, selected: np.ndarray, total: np.ndarray) -> None:

@@ -101,6 +101,19 @@ AmountDistribution::AmountDistribution(const ResultEntries& decision) {
                      preceding_row_count + row_count / 2});
     preceding_row_count += row_count;
   }
+  // Otherwise a few extreme amounts would have all of the variance, and hide a dependence among the other rows.
+  constexpr double kMaxClippedRowCount = 32;
+  constexpr double kMaxClippedShare = 1.0 / 8;  // Of the rows without the most frequent amount.
+  const double clipped_count =
+      std::min(kMaxClippedRowCount,
+               kMaxClippedShare * (preceding_row_count - std::ranges::max(bins_, {}, &Bin::row_count).row_count));
+  const auto find_amount = [this](double rank) {
+    return std::ranges::find_if(bins_, [rank](const Bin& bin) { return bin.mean_rank + bin.row_count / 2 >= rank; })
+        ->mean_amount;
+  };
+  const double min_amount = find_amount(clipped_count);
+  const double max_amount = find_amount(preceding_row_count - clipped_count);
+  for (Bin& bin : bins_) bin.mean_amount = std::clamp(bin.mean_amount, min_amount, max_amount);
 }
 
 AmountRanges AmountDistribution::select_ranges(size_t range_count) const {

@@ -44,7 +44,7 @@ class AmountDistribution {
   struct Bin {
     CellKey first_key = 0;
     double row_count = 0;
-    double mean_amount = 0;  // Above that of the first bin.
+    double mean_amount = 0;  // Above that of the first bin, and winsorized.
     double mean_rank = 0;
   };
 

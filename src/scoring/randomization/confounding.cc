@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <string>
+#include <utility>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
@@ -67,6 +68,12 @@ Rational compute_mean(Int128 sum, Int128 weight) {
   return Rational(convert_to_integer(sum)) / convert_to_integer(weight);
 }
 
+Rational compute_variance(const TreatmentSums& sums) {
+  const Rational mean = compute_mean(sums.amount, sums.weight);
+  return compute_mean(sums.squared_amount, sums.squared_weight) -
+         2 * mean * compute_mean(sums.cross_product, sums.squared_weight) + mean * mean;
+}
+
 struct ConfoundingEntry {
   std::string_view column_name;
   Rational excess;
@@ -102,14 +109,15 @@ std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_
   return sum_groups(kind, histogram);
 }
 
-bool has_biased_uplift(std::span<const Totals> groups, const Rational& design_effect) {
+bool has_biased_uplift(std::span<const Totals> groups, const Rational& design_effect, bool has_amounts) {
   Totals totals = groups.front();
   for (const Totals& group : groups.subspan(1)) totals = add_totals(totals, group);
-  const TreatmentSums pooled = pool_treatments(totals.sums);
-  const Rational mean = compute_mean(pooled.amount, pooled.weight);
-  const Rational variance =
-      design_effect * (compute_mean(pooled.squared_amount, pooled.squared_weight) -
-                       2 * mean * compute_mean(pooled.cross_product, pooled.squared_weight) + mean * mean);
+  std::vector<Rational> variances;
+  for (const Totals& group : has_amounts ? groups : std::span(&std::as_const(totals), 1))
+    variances.push_back(compute_variance(pool_treatments(group.sums)));
+  const auto median = variances.begin() + (std::ssize(variances) - 1) / 2;
+  std::nth_element(variances.begin(), median, variances.end());
+  const Rational variance = design_effect * *median;
   const auto compute_mean_variance = [&](uint32_t treatment) -> Rational {
     const TreatmentSums& sums = totals.sums[treatment];
     return variance * compute_mean(sums.squared_weight, sums.weight) / convert_to_integer(sums.weight);

@@ -31,7 +31,9 @@ std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_
 // Returns whether the treatments' distributions over `groups` move an uplift by more than its standard error. Each
 // group has rows and their sums. Treatments without rows are ignored, and the control must have
 // some.
-bool has_biased_uplift(std::span<const Totals> groups, const Rational& design_effect);
+// If `has_amounts`, of which a few may be extreme, that error uses the groups' median variance instead of the total
+// one.
+bool has_biased_uplift(std::span<const Totals> groups, const Rational& design_effect, bool has_amounts = false);
 
 // Returns the excess of `groups`, which are level counts, if it is positive and has_biased_uplift. Groups and
 // treatments without rows are ignored. Returns nothing if the control has no rows.

@@ -121,7 +121,7 @@ std::optional<Rational> compute_propensity_excess(const Settings& settings, Tota
     visit_groups([&](TotalsView group) {
       groups.push_back({{group.counts.begin(), group.counts.end()}, {group.sums.begin(), group.sums.end()}});
     });
-    if (!has_biased_uplift(groups, settings.treatment.design_effect)) return std::nullopt;
+    if (!has_biased_uplift(groups, settings.treatment.design_effect, settings.has_outcome())) return std::nullopt;
   }
   mpz_class scaled_sum = 0;
   visit_groups([&](TotalsView group) {
