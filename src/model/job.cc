@@ -8,6 +8,7 @@
 #include "common/canonical_json.h"
 #include "common/error.h"
 #include "common/hash.h"
+#include "model/cell_rules.h"
 #include "model/constraint_settings.h"
 #include "model/infinite_operands.h"
 #include "model/json_field.h"
@@ -140,6 +141,19 @@ void check_grouped_operands(std::span<const FilterCondition> filter) {
   }
 }
 
+// "*" must not hide the two values of a rate column, so that column gets an entry of its own with the other texts.
+void exempt_rate_values(Settings& settings) {
+  const std::optional<std::string> column = get_rate_column(settings);
+  const auto wildcard = settings.missing_values.find("*");
+  if (!column || wildcard == settings.missing_values.end()) return;
+  const auto is_rate_value = [](const std::string& text) {
+    const std::optional<double> number = parse_spelled_number(text);
+    return number == 0 || number == 1 || text == "false" || text == "true";
+  };
+  std::vector<std::string> texts = wildcard->second;
+  if (std::erase_if(texts, is_rate_value) > 0) settings.missing_values.try_emplace(*column, std::move(texts));
+}
+
 // A key that is added to job files is part of the digest unless it is listed here.
 std::string compute_counting_digest(const nlohmann::json& document) {
   // The first five select columns and their edges, which the key of each cached histogram names.
@@ -178,6 +192,7 @@ Job parse_job(const nlohmann::json& document) {
   }
   if (job.settings.sums) job.settings.sums->has_passed_checks = job.input.is_replay_before_release_07();
   if (reader_rules::kInfiniteOperands.applies_to(job.input.reader_version)) convert_infinite_bounds(job.settings);
+  if (!job.input.is_replay_before_release_07()) exempt_rate_values(job.settings);
   job.columns = parse_columns(root, job.settings);
   if (const auto max_bins = root.find_member("max_bins")) {
     if (root.find_member("manifest")) max_bins->throw_invalid("excludes $.manifest, which already fixes the bins");

@@ -217,3 +217,11 @@ def test_python_trains_and_applies(policy_path):
     assert policy.nodes[policy.nodes.is_leaf].treatment.tolist() == policy.allocation.treatment.tolist()
     decisions = apply_policy(policy, TABLE.to_pandas()[["x", "channel", "risk"]], program=PROGRAM)
     assert (decisions.treatment == "a").sum() == policy.allocation.row_count.sum() > 0
+
+
+@pytest.mark.parametrize(("wildcard", "expected"), [([0], []), ([-999, 1, False], ["-999"]), ([-999], None)])
+def test_wildcard_of_missing_values_spares_the_two_values_of_the_rate_column(tmp_path, wildcard, expected):
+    job_path = write_job(tmp_path, create_budget_job(missing_values={"*": wildcard}), [TABLE])
+    policy = run_command("run", job_path).stdout
+    assert policy == run_reference(job_path)
+    assert json.loads(policy)["settings"]["missing_values"].get("defaulted") == expected

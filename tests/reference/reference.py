@@ -114,6 +114,14 @@ def normalize_settings(job: Document, format_version: int) -> Document:
     }
 
 
+def exempt_rate_values(settings: Document, rate_name: str | None) -> None:
+    texts = settings.get("missing_values", {}).get("*", [])
+    is_rate_value = {text: bool({0, 1} & set(dataset.parse_missing_numbers([text]))) for text in texts}
+    other_texts = [text for text in texts if not is_rate_value[text] and text not in ("false", "true")]
+    if rate_name and other_texts != texts:
+        settings["missing_values"].setdefault(rate_name, other_texts)
+
+
 def create_reader(settings: Document, format_version: int, binned_names: list[str]) -> dataset.CellReader:
     missing_values = settings.get("missing_values", {})
     defaults = dict.fromkeys([*binned_names, settings["treatment"].get("strata")], missing_values.get("*", []))
@@ -157,6 +165,7 @@ def compute_policy(
         format_version = 2
     scores = [entry.get("score") for entry in [*settings["cutoffs"], settings.get("constraints", {})]]
     rate_name = budgets.get_rate_column(settings)
+    exempt_rate_values(settings, rate_name)
     names = sorted({*settings["features"], *scores, rate_name} - {None})
     conditions = settings.get("filter", [])
     filter_names = [condition["column"] for condition in conditions]
