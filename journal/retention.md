@@ -39,7 +39,7 @@ Two designs lost data on paper when two runs overlapped:
 So a crash can leave one copy or claim that no run can prove abandoned. `--include interrupted-runs` is the operator's statement that it is. Owners' entries for manifests and
 inventories stay, because their removal would race with an import, and listings filter them instead.
 
-The argument assumes that a removal takes effect before its call returns, or never. The unit tests run the other party before each store call of `gc`, of a save and of a submission.
+The argument assumed that a removal takes effect before its call returns, or never. That was wrong: [late-requests.md](late-requests.md) adds generations, and drops duplicates and claims. The unit tests run the other party before each store call of `gc`, of a save and of a submission.
 
 ## Buckets
 
