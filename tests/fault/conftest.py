@@ -6,7 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from file_faults import FileFaults
+from file_faults import FileFaults, compile_library
 from promise_check.near_tie import create_near_tie_table
 from promise_check.preparation import compute_fingerprints, create_stealable_case, split_evenly, write_layout
 from promise_check.workload import Case
@@ -24,11 +24,7 @@ def near_tie_case(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def file_fault_library(tmp_path_factory):
-    library_path = tmp_path_factory.mktemp("library") / "file_faults.so"
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-o", library_path, Path(__file__).with_name("file_faults.c"), "-ldl"], check=True
-    )
-    return library_path
+    return compile_library("file_faults", tmp_path_factory.mktemp("library"))
 
 
 @pytest.fixture

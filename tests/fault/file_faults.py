@@ -1,8 +1,17 @@
 """Controls the faults of file_faults.c."""
 
 import contextlib
+import subprocess
+from pathlib import Path
 
 from support.program import wait_until
+
+
+def compile_library(name, directory):
+    """Returns the path of an LD_PRELOAD library from tests/fault/NAME.c."""
+    path = directory / f"{name}.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", path, Path(__file__).with_name(f"{name}.c"), "-ldl"], check=True)
+    return path
 
 
 class FileFaults:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from deployment import Deployment
+from file_faults import compile_library
 from support.program import PROGRAM, UNSHARE, wait_until
 from test_gc import ALL_KINDS, export_bundle, finish_job, run_gc
 
@@ -21,9 +22,7 @@ MOUNT_SCRIPT = 'cp -a "$0" "$0.copy" && mount -t tmpfs -o size=8m none "$0" && c
 
 @pytest.fixture(scope="module")
 def clock_library(tmp_path_factory):
-    path = tmp_path_factory.mktemp("library") / "clock_offset.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", path, Path(__file__).with_name("clock_offset.c")], check=True)
-    return path
+    return compile_library("clock_offset", tmp_path_factory.mktemp("library"))
 
 
 def list_files(directory):

@@ -189,3 +189,13 @@ def test_late_refusal_from_half_deleted_store_has_no_effect_in_restored_store(de
     refusal.fetch_response()
     worker = deployment.start_worker("--listen", worker.address)
     assert worker.wait_for_outcome("/v1/jobs/" + get_job_id("second"))["result_digest"] == status["result_digest"]
+
+
+def test_record_blocks_earlier_releases_if_the_version_marker_is_denied(deployment, proxy):
+    worker = deployment.start_worker()
+    proxy.serve_request = lambda handler: (
+        handler.deny_request() if "/crashes/version" in handler.key else handler.forward_request()
+    )
+    worker.run_job(deployment.generate_job())
+    (record,) = read_objects(proxy, "store/records").values()
+    assert record.startswith(b"exactsplit-object 4 ")
