@@ -129,3 +129,14 @@ def test_earlier_release_names_the_remedy_after_a_rollback(deployment, tmp_path,
     assert run_program(deployment, EARLIER_PROGRAM, "gc", *options).returncode == 0
     worker = deployment.start_worker()
     deployment.read_output("verify", export_bundle(deployment, worker, job_path), "--cluster", worker.address)
+
+
+@pytest.mark.xfail(strict=True, reason="Release 0.6.0 reads the inventory of every job that has computed the policy")
+def test_earlier_release_evaluates_its_policy_after_a_later_rerun(deployment, tmp_path):
+    job = write_case(tmp_path, "label")
+    worker = deployment.start_worker(program=EARLIER_PROGRAM)
+    (tmp_path / "policy.json").write_bytes(worker.run_job(job))
+    deployment.start_worker("--pool", "later").run_job(job)
+    write_job(tmp_path / "holdout", {}, [create_table(seed=1)])
+    arguments = ["evaluate", tmp_path / "policy.json", tmp_path / "holdout/data", "--cluster", worker.address]
+    assert run_program(deployment, EARLIER_PROGRAM, *arguments).returncode == 0

@@ -151,6 +151,21 @@ def test_restored_job_keeps_its_complete_output(scenario, tmp_path, is_cancelled
     assert scenario.read_files() == expected_files
 
 
+@pytest.mark.xfail(strict=True, reason="Only the unreadable output shows that the restored job has committed")
+def test_restored_job_with_complete_output_is_not_cancelled_during_an_output_outage(scenario, tmp_path):
+    job_path = scenario.submit_and_stop("stop_before_link", "*/output/_JOB")
+    shutil.copytree(scenario.deployment.store, tmp_path / "backup")
+    scenario.resume_writer()
+    scenario.writer.wait_for_result(job_path)
+    scenario.writer.stop_process()
+    shutil.rmtree(scenario.deployment.store)
+    (tmp_path / "backup").rename(scenario.deployment.store)
+    with scenario.file_faults.enable_fault("disconnected_mount", "*/output/*"):
+        worker = scenario.start_worker("--pool", "observer", launcher=scenario.file_faults.launcher)
+        response = worker.send_request("POST", job_path + "/cancel", {})
+    assert response.document.get("state") != "cancelled"
+
+
 @pytest.mark.parametrize(
     ("stop_fault", "path_pattern"), [("stop_after_link", "*/commit"), ("stop_before_link", "*/output/_SUCCESS")]
 )

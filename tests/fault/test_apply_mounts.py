@@ -134,6 +134,16 @@ def test_committed_job_waits_for_the_volume_that_its_committer_exports(scenario,
     scenario.assert_state(worker.wait_for_outcome(job_path), "succeeded")
 
 
+def test_committed_job_waits_on_worker_whose_root_has_the_inode_number_of_the_committer(scenario, tmp_path):
+    scenario.kill_writer()
+    scenario.writer = start_namespace_worker(scenario, "mount -t tmpfs server_disk mount; mkdir mount/volume")
+    job_path = scenario.submit_and_stop("stop_after_link", "*/output/_SUCCESS", tmp_path / "mount/volume/output")
+    worker = start_namespace_worker(scenario, "mount -t tmpfs client_disk mount")
+    assert worker.send_request("POST", job_path + "/cancel", {}).status == 503
+    scenario.resume_writer()
+    assert worker.wait_for_outcome(job_path)["state"] == "succeeded"
+
+
 def test_job_moves_from_a_worker_whose_volume_is_read_only(scenario, tmp_path):
     scenario.kill_writer()
     scenario.writer = start_mounted_worker(scenario)

@@ -261,6 +261,16 @@ def wait_for_missing_file(worker, job_path):
     wait_until(lambda: "local://loans" in worker.request_document(job_path)["progress"]["detail"])
 
 
+def test_holder_stores_digests_again_that_a_restore_has_removed(holders):
+    worker = holders.add_worker(holders.paths)
+    holders.pin_inventory(worker)
+    directory = holders.deployment.store / "file_digests"
+    objects = {path: path.read_bytes() for path in directory.glob("*/*/*")}
+    shutil.rmtree(directory)
+    holders.pin_inventory(worker)
+    assert objects and {path: path.read_bytes() for path in directory.glob("*/*/*")} == objects
+
+
 @pytest.mark.parametrize("is_same_worker", [False, True])
 def test_waiting_job_resumes_once_identical_bytes_are_restored(holders, is_same_worker):
     worker = holders.add_worker(holders.paths[2:])

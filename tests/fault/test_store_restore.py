@@ -16,6 +16,7 @@ from s3_fault_proxy import FaultHandler, run_fault_proxy
 from s3_servers import BUCKET
 from store_backup import copy_store, get_job_id, restore_store
 from support.program import wait_until
+from users import create_user
 
 
 @pytest.mark.parametrize("is_lost_job_running", [False, True])
@@ -164,3 +165,29 @@ def test_unreadable_objects_do_not_stop_recovery_of_other_jobs(tmp_path, near_ti
         (store / "records" / corrupt).unlink()  # The index entry replaces it.
         wait_until((store / "records" / corrupt).exists)
         assert worker.wait_for_result(f"/v1/jobs/{corrupt}") == worker.run_job(small_job)
+
+
+def test_job_that_reuses_lost_request_id_has_its_own_readers(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        first_worker, second_worker = (deployment.start_worker() for _ in range(2))
+        jobs = [deployment.generate_job(row_count=row_count) for row_count in (1000, 2000)]
+        users = [create_user(deployment, first_worker, "alice", "analyst", job["input"]["paths"]) for job in jobs]
+        backup_directory = copy_store(deployment)
+        job_path = users[0].submit_job(jobs[0], request_id="nightly")
+        users[0].wait_for_result(job_path)
+        restore_store(deployment, backup_directory)
+        result = users[1].switch_worker(second_worker).run_job(jobs[1], request_id="nightly")
+        assert users[0].send_request("GET", job_path + "/result").status == 404
+        assert users[1].wait_for_result(job_path) == result
+
+
+@pytest.mark.xfail(strict=True, reason="Only the store records a revocation")
+def test_token_stays_revoked_after_restore(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        user = create_user(deployment, worker, "alice", "analyst", [tmp_path / "data"])
+        backup_directory = copy_store(deployment)
+        deployment.read_output("token", "revoke", "alice", "--cluster", worker.address)
+        worker.stop_process()
+        restore_store(deployment, backup_directory)
+        assert user.switch_worker(deployment.start_worker()).send_request("GET", "/v1/jobs").status != 200

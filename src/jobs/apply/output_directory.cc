@@ -243,7 +243,10 @@ void OutputDirectory::check_ancestor_inodes(const std::vector<std::string>& expe
   if (expected_inodes.empty()) return;
   run_operation(kOperationTimeout, [expected_inodes](const OutputDirectory& output) {
     if (std::error_code error; !fs::is_empty(output.prefix_, error) && !error) return;
-    if (std::ranges::count(expected_inodes, exactsplit::list_ancestor_inodes(output.prefix_).front()) > 0) return;
+    const std::vector<std::string> inodes = exactsplit::list_ancestor_inodes(output.prefix_);
+    // The roots of all local file systems of a type have the same inode number.
+    const bool is_local_root = inodes.size() == 1 && !is_network_file_system(find_existing_ancestor(output.prefix_));
+    if (!is_local_root && std::ranges::count(expected_inodes, inodes.front()) > 0) return;
     throw_unavailable(
         "this worker has no volume mounted at or below {}, or that directory was replaced after the commit; if it was, "
         "create the output directory with any file in it to end the job",

@@ -103,7 +103,6 @@ std::shared_ptr<const JobRecord> find_readable_record(ApiContext& context, const
     auto record = read_unless_defective(context.services.store, [&] {
       return context.services.job_store.load_or_restore_record(job_id, RecordContent::kWithoutDocuments);
     });
-    if (record) cache_job_owner(context, *record);
     return record && covers_owner(*find_token(request), record->get_owner()) ? record : nullptr;
   } catch (const Error& error) {
     if (error.get_kind() == ErrorKind::kUnavailable) throw;
@@ -256,9 +255,8 @@ bool may_read_all(const HttpRequest& request) {
 }
 
 bool may_read_job(ApiContext& context, const HttpRequest& request, const std::string& job_id) {
-  if (may_read_all(request)) return true;
-  if (const auto owner = context.job_owners.find(job_id)) return covers_owner(*find_token(request), *owner);
-  return find_readable_record(context, request, job_id) != nullptr;
+  // After a restore, the id may name a job of another owner, so no worker remembers the answer.
+  return may_read_all(request) || find_readable_record(context, request, job_id) != nullptr;
 }
 
 bool may_read_manifest(ApiContext& context, const HttpRequest& request, const std::string& digest) {
@@ -296,12 +294,6 @@ std::vector<std::string> list_readable_jobs(ApiContext& context, const HttpReque
     job_ids.insert(job_ids.end(), batch.begin(), batch.end());
   }
   return job_ids;
-}
-
-void cache_job_owner(ApiContext& context, const JobRecord& record) {
-  uint64_t size_bytes = sizeof(Owner);
-  for (const std::string& prefix : record.input_prefixes) size_bytes += sizeof(std::string) + prefix.size();
-  context.job_owners.insert(record.id, std::make_shared<Owner>(record.get_owner()), size_bytes);
 }
 
 Owner get_request_owner(const HttpRequest& request) {

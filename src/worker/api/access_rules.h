@@ -43,9 +43,6 @@ bool may_read_manifest(ApiContext& context, const HttpRequest& request, const st
 std::set<Owner> list_readable_owners(ApiContext& context, const HttpRequest& request);
 std::vector<std::string> list_readable_jobs(ApiContext& context, const HttpRequest& request, size_t limit);
 
-// Saves may_read_job a request to the store.
-void cache_job_owner(ApiContext& context, const JobRecord& record);
-
 // Returns an owner without a name for the workers' credentials.
 Owner get_request_owner(const HttpRequest& request);
 

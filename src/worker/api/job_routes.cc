@@ -194,7 +194,6 @@ HttpResponse accept_submission(ApiContext& context, const HttpRequest& request, 
     const bool is_pinned = pin_table_snapshot(context, record, checksum);
     const auto start_job = [&] {
       ++context.accepted_job_count;
-      cache_job_owner(context, record);
       log_info(record.id, "accepted the job: kind={}", record.kind);
       context.engine.start_job(record.id, checksum, /*is_new=*/!is_pinned);
     };

@@ -9,7 +9,6 @@
 #include "worker/access/denial_quota.h"
 #include "worker/access/token_registry.h"
 #include "worker/engine/job_engine.h"
-#include "worker/runtime/lru_cache.h"
 
 namespace exactsplit {
 
@@ -31,7 +30,6 @@ struct ApiContext {
   std::map<std::string, std::shared_future<void>> policy_searches;  // Those that are running, by their query.
   TokenRegistry token_registry{services.store, cluster_id};
   DenialQuota denial_quota;
-  LruCache<Owner> job_owners{uint64_t{256} << 10};  // By job id.
 };
 
 // Each adds one group of the routes in docs/api.md.

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <numeric>
 #include <utility>
@@ -87,11 +88,7 @@ std::optional<std::string> DigestRecorder::find_digest(const std::string& uri, c
   if (const auto entry = digests_.find(name); entry != digests_.end()) return entry->second;
   const auto listing = listing_times_.find(prefix);
   if (listing != listing_times_.end() && Clock::now() < listing->second + kListingInterval) return std::nullopt;
-  if (digests_.size() * kCacheBytesPerEntry > cache_bytes_) {
-    digests_.clear();
-    loaded_keys_.clear();
-    listing_times_.clear();
-  }
+  if (digests_.size() * kCacheBytesPerEntry > cache_bytes_) clear_cache();
   lock.unlock();
   const std::vector<StoreEntry> objects = store_.list(prefix);
   lock.lock();
@@ -108,14 +105,39 @@ std::optional<std::string> DigestRecorder::find_digest(const std::string& uri, c
   return entry == digests_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+void DigestRecorder::clear_cache() {
+  digests_.clear();
+  loaded_keys_.clear();
+  listing_times_.clear();
+}
+
+void DigestRecorder::validate_cache(const std::vector<PinnedVersion>& files) {
+  std::set<std::string> prefixes;
+  for (const PinnedVersion& file : files) prefixes.insert(format_key_prefix(file.version));
+  std::vector<std::string> keys;
+  std::unique_lock lock(cache_mutex_);
+  std::ranges::copy_if(loaded_keys_, std::back_inserter(keys),
+                       [&](const std::string& key) { return prefixes.contains(key.substr(0, key.rfind('/') + 1)); });
+  lock.unlock();
+  std::set<std::string> stored_keys;
+  for (const std::string& prefix : keys.empty() ? std::set<std::string>() : prefixes) {
+    for (StoreEntry& object : store_.list(prefix)) stored_keys.insert(std::move(object.key));
+  }
+  if (std::ranges::includes(stored_keys, keys)) return;
+  lock.lock();
+  clear_cache();
+}
+
 void DigestRecorder::record_digests(const std::vector<PinnedVersion>& files, const std::stop_token& stop_token) {
   std::map<std::string, Digests> digests_by_prefix;
   Clock::time_point store_time = Clock::now();
   const auto store_digests = [&] {
     for (auto& [prefix, digests] : std::exchange(digests_by_prefix, {})) {
       const Bytes bytes = nlohmann::json(digests).dump();
-      store_.put_if_absent(prefix + compute_sha256(bytes), bytes);
+      const std::string key = prefix + compute_sha256(bytes);
+      store_.put_if_absent(key, bytes);
       const std::scoped_lock lock(cache_mutex_);
+      loaded_keys_.insert(key);
       digests_.merge(digests);
     }
     store_time = Clock::now();
@@ -167,6 +189,7 @@ void DigestRecorder::add_routes(HttpServer& server, const FileListMemoryFactory&
       server, create_memory,
       [this](const RecordDigestsRequest& request, FileListMemory& /*memory*/) {
         std::vector<PinnedVersion> files = request.files;
+        validate_cache(files);
         std::erase_if(files,
                       [&](const PinnedVersion& file) { return find_digest(file.uri, file.version).has_value(); });
         const uint64_t size_bytes = std::transform_reduce(files.begin(), files.end(), uint64_t{0}, std::plus(),

@@ -33,6 +33,10 @@ class DigestRecorder {
  private:
   // Throws kUnavailable if the store is.
   std::optional<std::string> find_digest(const std::string& uri, const std::string& version);
+  // Empties the cache if the store has lost an object that may describe one of `files`, as in a restore. Throws
+  // kUnavailable if the store is.
+  void validate_cache(const std::vector<PinnedVersion>& files);
+  void clear_cache();  // Requires cache_mutex_.
   // Skips files that have changed or cannot be read. Throws kUnavailable if the store is.
   void record_digests(const std::vector<PinnedVersion>& files, const std::stop_token& stop_token);
   void enqueue_files(const std::vector<PinnedVersion>& files);
