@@ -160,7 +160,9 @@ def test_copy_does_not_use_the_leases_of_the_original(original, create_cluster):
     # A live copy has the original's lease. With this renewal interval, it does not expire during the test.
     pool_id, incarnation, _, *address = lease_path.name.split(",")
     (copy.directory / "store/leases" / ",".join([pool_id, incarnation, "64", *address])).touch()
+    (user_path := copy.directory / "store/leases/2026,car.pdf").write_text("a contract")
     copy.start_workers()
+    assert user_path.exists()
     workers = read_json("cluster", "status", *copy.arguments)["workers"]
     assert [worker["address"] for worker in workers] == [copy.addresses]
     assert not list(copy.directory.glob(f"store/leases/*,{incarnation},*"))

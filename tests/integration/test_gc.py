@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from deployment import Deployment, replace_input
 from s3_servers import BUCKET, run_minio
-from support.program import PROGRAM, Cluster, run_command, wait_until
+from support.program import PROGRAM, run_command, wait_until
 from test_old_stores import STORES_DIRECTORY, get_job_id
 from users import create_user, read_audit_log
 
@@ -134,15 +134,6 @@ def test_keeps_files_that_are_no_objects_of_the_store(deployment):
         worker.request_document("/v1/gc", {"older_than_ms": 1, "include": [*ALL_KINDS, "interrupted-runs"]})
     assert worker.send_request("GET", f"/v1/jobs/{job_id}").status == 404
     assert {key: (deployment.store / key).read_bytes() for key in contents} == contents
-
-
-def test_cluster_keeps_files_beside_its_leases(tmp_path):
-    path = tmp_path / "store/leases/2026,car.pdf"
-    path.parent.mkdir(parents=True)
-    path.write_text("a contract")
-    for _ in range(2):
-        with Cluster(tmp_path / "cluster", 1, ("--store", tmp_path / "store")):
-            assert path.exists()
 
 
 def test_token_lists_no_removed_object(deployment):
