@@ -256,7 +256,10 @@ void Participant::handle_message(ReceivedMessage received) {
   const wire::Message& message = received.message;
   record_false_suspicion(received.sender.incarnation, message.heartbeat());
   if ((message.has_sync() || message.has_plan_announcement()) && message.epoch() > state_.get_epoch()) {
-    if (!links_) state_.history.add_decisions(message.inherited_decisions());
+    if (!links_) {
+      if (std::optional<DecisionLog> decisions = DecisionLog().apply_difference(message.inherited_decisions()))
+        state_.history.adopt_longer_history(*std::move(decisions));
+    }
     learn_plan(std::make_shared<const Plan>(std::exchange(received.payload, {})));
   }
   if (message.relay_targets_size() != 0) {
@@ -353,8 +356,8 @@ void Participant::handle_snapshot(const std::optional<StoreSnapshot>& snapshot) 
       if (std::exchange(has_probed_members_, true)) status_ = Status::kDetached;
       return;
     }
-    uint32_t step_index = 0;
-    for (const auto& decision : snapshot->checkpoints) state_.history.add_decision(step_index++, *decision);
+    if (snapshot->latest_plan && format_lineage(*snapshot->latest_plan) == format_lineage(*state_.plan))
+      state_.history.adopt_longer_history(snapshot->checkpoints);
   }
   proposer_->handle_snapshot(*snapshot);
 }

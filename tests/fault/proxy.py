@@ -20,6 +20,7 @@ STEAL_REQUEST = 19
 STEAL_REPLY = 20
 LOOKUP_REPORT = 40
 NEXT_ROUND = 41
+HISTORY_CHECKSUM = 97
 RELEASE = 100
 # Pseudo-fields of the frames in src/worker/exchange/exchange_header.cc.
 EXCHANGE_PREFIX = b"\0X"
@@ -45,7 +46,7 @@ def parse_exchange_header(stream):
     kind = next(stream)
     read_bytes(stream, read_varint(stream))
     epoch = read_varint(stream)
-    step_index, _ = struct.unpack("<IQ", read_bytes(stream, 12))
+    step_index, *_ = struct.unpack("<IQQ", read_bytes(stream, 20))
     read_varint(stream)
     method = read_bytes(stream, read_varint(stream)).decode()
     return {EPOCH: epoch, STEP_INDEX: step_index, EXCHANGE_METHOD: method, EXCHANGE_KIND: kind}
@@ -88,7 +89,7 @@ class Frame:
         return fields
 
     def get_body_field(self):
-        return max(self.parse_header().keys() - {RELEASE}, default=None)
+        return max(self.parse_header().keys() - {HISTORY_CHECKSUM, RELEASE}, default=None)
 
     def get_epoch(self):
         return self.parse_header().get(EPOCH, 0)

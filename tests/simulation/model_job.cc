@@ -18,10 +18,17 @@ Bytes encode_sum(uint64_t sum) {
 
 uint64_t decode_sum(ByteView bytes) { return ByteReader(bytes).read_fixed<uint64_t>(); }
 
+wire::Entries parse_entries(const Bytes& bytes) {
+  wire::Decision decision;
+  if (!decision.ParseFromString(bytes)) throw_internal("cannot decode a decision of {} bytes", bytes.size());
+  return decision.entries();
+}
+
 }  // namespace
 
 uint64_t ModelJob::compute_state(const DecisionLog& decisions) {
-  return compute_checksum(decisions.empty() ? "" : *decisions.back());
+  return compute_checksum(
+      decisions.empty() ? "" : parse_entries(decisions.get_decision(decisions.size() - 1)).SerializeAsString());
 }
 
 void ModelJob::summarize_columns(wire::JobSummary& summary) const {
@@ -86,17 +93,18 @@ ResultEntries ModelJob::compute_part(uint64_t state, uint32_t tile_index, uint32
   return finalize_tile(task, {&partial, 1});
 }
 
-DecisionLog ModelJob::compute_expected_decisions() const {
+bool ModelJob::is_expected_decision(const DecisionLog& decisions, const Bytes& decision) const {
   JobHistory history;
-  while (history.get_step_index() < step_count) {
-    const PreparedStep step = prepare_step(history.get_decisions());
-    for (uint32_t tile_index = 0; tile_index < step.layout.tiles.size(); ++tile_index) {
-      const Bytes partial = compute_partial(compute_state(history.get_decisions()), {tile_index}, {0, row_count});
-      history.add_own_result(step, tile_index, {finalize_tile({tile_index}, {&partial, 1})});
-    }
-    history.add_decision(history.get_step_index(), encode_entries(history.get_entries()).SerializeAsString());
+  const PreparedStep step = prepare_step(decisions);
+  const uint64_t state = compute_state(decisions);
+  for (uint32_t tile_index = 0; tile_index < step.layout.tiles.size(); ++tile_index) {
+    const Bytes partial = compute_partial(state, {tile_index}, {0, row_count});
+    history.add_own_result(step, tile_index, {finalize_tile({tile_index}, {&partial, 1})});
   }
-  return history.get_decisions();
+  wire::Entries encoded = parse_entries(decision);
+  ResultEntries entries = take_entries(encoded);
+  entries.erase(kDivergentKey);
+  return !step.layout.tiles.empty() && entries == history.get_entries();
 }
 
 }  // namespace exactsplit

@@ -22,6 +22,9 @@ struct ModelJob {
   bool has_parts = true;    // Each step begins with a lookup, in which owners offer the state of the previous one.
   double cached_share = 0;  // The probability that a member finds a part of a tile, or waits for another job.
   bool stores_blocks = false;
+  // Each decision has an entry that depends on the machine that finalizes the first tile, as that of a lookup does.
+  bool has_divergent_decisions = false;
+  static constexpr uint64_t kDivergentKey = UINT64_MAX;
   // A tile's parts are its sum and a further entry. The owner sets the third index if it has state.
   static constexpr uint32_t kSumPart = 0;
   static constexpr uint32_t kPartCount = 2;
@@ -43,8 +46,8 @@ struct ModelJob {
   // Returns the entries of one part.
   [[nodiscard]] ResultEntries compute_part(uint64_t state, uint32_t tile_index, uint32_t part) const;
 
-  // Computes the decisions in one process.
-  [[nodiscard]] DecisionLog compute_expected_decisions() const;
+  // Returns whether one process computes `decision` after `decisions`, apart from the entry of kDivergentKey.
+  [[nodiscard]] bool is_expected_decision(const DecisionLog& decisions, const Bytes& decision) const;
 };
 
 }  // namespace exactsplit

@@ -1,8 +1,10 @@
-// Shows that the simulator detects the removal of each check in protocol/coverage.h. The definitions below take the
-// place of the library's at link time.
+// Shows that the simulator detects the removal of each check in coverage.h and history_checksum.h. The definitions
+// below take the place of the library's at link time.
 
 #include <gtest/gtest.h>
 
+#include "common/hash.h"
+#include "protocol/core/history_checksum.h"
 #include "protocol/reduction/coverage.h"
 #include "simulation/partial_memory.h"
 #include "simulation/random_faults.h"
@@ -11,8 +13,9 @@
 namespace exactsplit {
 
 namespace production {
+#include "protocol/core/history_checksum.cc"
 #include "protocol/reduction/coverage.cc"
-}
+}  // namespace production
 
 namespace {
 
@@ -20,6 +23,7 @@ enum class Check {
   kNone,
   kPlan,
   kStep,
+  kHistory,
   kRowCoverage,
   kTileCoverage,
   kGridRowCoverage,
@@ -91,6 +95,25 @@ TEST(MutationTest, FindsWrongResultWithoutPlanCheck) {
 
 TEST(MutationTest, FindsWrongResultWithoutStepCheck) { EXPECT_TRUE(find_outcome(Check::kStep, Outcome::kWrongResult)); }
 
+TEST(MutationTest, FindsWrongResultWithoutHistoryChecksum) {
+  const auto count_wrong_results = [](Check check) {
+    disabled_check = check;
+    size_t wrong_count = 0;
+    for (uint64_t seed = 0; seed < 40; ++seed) {
+      try {
+        run_with_divergent_histories(seed);
+      } catch (const SafetyViolation&) {
+        ++wrong_count;
+      } catch (const std::exception& exception) {
+        EXPECT_NE(check, Check::kNone) << exception.what() << " with seed=" << seed;
+      }
+    }
+    return wrong_count;
+  };
+  EXPECT_EQ(count_wrong_results(Check::kNone), 0);
+  EXPECT_GT(count_wrong_results(Check::kHistory), 0);
+}
+
 TEST(MutationTest, FindsWrongResultWithoutRowCoverage) {
   EXPECT_TRUE(find_outcome(Check::kRowCoverage, Outcome::kWrongResult));
 }
@@ -119,8 +142,13 @@ TEST(MutationTest, FindsExcessMemoryWithoutMergerBudget) {
 
 }  // namespace
 
-bool is_from_step(const wire::Message& message, uint32_t step_index) {
-  return disabled_check == Check::kStep || production::exactsplit::is_from_step(message, step_index);
+bool is_from_step(const wire::Message& message, StepToken step) {
+  return disabled_check == Check::kStep || production::exactsplit::is_from_step(message, step);
+}
+
+uint64_t extend_history_checksum(uint64_t previous_checksum, ByteView decision) {
+  if (disabled_check == Check::kHistory) return previous_checksum + 1;
+  return production::exactsplit::extend_history_checksum(previous_checksum, decision);
 }
 
 bool is_from_plan(const wire::Message& message, const Plan& plan) {

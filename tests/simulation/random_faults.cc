@@ -112,4 +112,36 @@ bool run_with_random_faults(const SimulationOptions& options, bool loses_plans) 
          cluster.run_until([&] { return std::ranges::all_of(cluster.workers, has_left_job); }, kRecoveryTimeout);
 }
 
+DivergenceOutcome run_with_divergent_histories(uint64_t seed) {
+  const size_t machine_count = 2 + seed % 11;
+  SimulatedCluster cluster({.seed = seed,
+                            .machine_count = machine_count,
+                            .radix = 2,
+                            .job = {.row_count = 40'000'000'000,
+                                    .step_count = 24,
+                                    .max_tile_count = 8,
+                                    .group_count = 8,
+                                    .has_divergent_decisions = true},
+                            .tile_seconds = 0.5,
+                            .started_machine_count = 1 + seed / 11 % (machine_count / 2)});
+  for (size_t round = 0; round < 3; ++round) {
+    cluster.run_until_outcome(1 + cluster.draw_number(8));
+    std::vector<bool> is_isolated(machine_count);
+    for (size_t machine = 0; machine < machine_count; ++machine) {
+      const std::shared_ptr<SimulatedWorker>& worker = cluster.workers[machine];
+      is_isolated[machine] = worker && worker->is_member();
+      if (is_isolated[machine]) worker->has_store = false;
+      cluster.start_machine(machine);
+    }
+    cluster.network.is_blocked = [is_isolated](size_t from, size_t to) { return is_isolated[from] != is_isolated[to]; };
+    cluster.network.loses_announcements = cluster.draw_number() < 0.3;
+    cluster.run_until_outcome(10 + cluster.draw_number(20));
+    cluster.network = {};
+    for (const auto& worker : cluster.workers) worker->has_store = true;
+    if (cluster.draw_number() < 0.7) continue;
+    for (size_t machine = 0; machine < machine_count; ++machine) crash_for(cluster, machine, 0.5);
+  }
+  return {cluster.run_until_outcome(kRecoveryTimeout), cluster.has_divergent_histories};
+}
+
 }  // namespace exactsplit

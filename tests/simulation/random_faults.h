@@ -11,4 +11,13 @@ SimulationOptions create_random_options(uint64_t seed);
 // every worker has left it. Throws as SimulatedCluster::run_until does.
 bool run_with_random_faults(const SimulationOptions& options, bool loses_plans = false);
 
+struct DivergenceOutcome {
+  bool has_outcome = false;
+  bool has_divergent_histories = false;
+};
+
+// Runs a job with ModelJob::has_divergent_decisions. Repeatedly, the members lose their network and their leases, and
+// continue their epoch while other workers take the job over. Then they meet again, or all machines restart.
+DivergenceOutcome run_with_divergent_histories(uint64_t seed);
+
 }  // namespace exactsplit

@@ -53,6 +53,30 @@ TEST_P(SplitTaskTest, FinishesExactlyUnderRandomFaults) {
 
 INSTANTIATE_TEST_SUITE_P(SeedBatches, SplitTaskTest, testing::Range<uint64_t>(0, 2));
 
+using DivergentHistoryTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(DivergentHistoryTest, FinishesExactlyUnderRandomFaults) {
+  for (uint64_t index = 0; index < kSeedsPerBatch; ++index) {
+    SimulationOptions options = create_random_options(GetParam() * kSeedsPerBatch + index);
+    options.job.has_divergent_decisions = true;
+    expect_exact_completion(options, /*loses_plans=*/index % 4 == 0);
+  }
+}
+
+TEST_P(DivergentHistoryTest, FinishesExactlyAfterConcurrentPlans) {
+  size_t divergence_count = 0;
+  for (uint64_t seed = GetParam() * kSeedsPerBatch; seed < (GetParam() + 1) * kSeedsPerBatch; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    DivergenceOutcome outcome;
+    EXPECT_NO_THROW(outcome = run_with_divergent_histories(seed));
+    EXPECT_TRUE(outcome.has_outcome);
+    divergence_count += outcome.has_divergent_histories ? 1 : 0;
+  }
+  EXPECT_GT(divergence_count, kSeedsPerBatch / 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(SeedBatches, DivergentHistoryTest, testing::Range<uint64_t>(0, 2));
+
 TEST(LostPlanTest, FinishesExactlyUnderRandomFaults) {
   for (uint64_t seed = 0; seed < kSeedsPerBatch; ++seed) {
     expect_exact_completion(create_random_options(seed), /*loses_plans=*/true);

@@ -1,5 +1,6 @@
 #include "simulation/simulated_cluster.h"
 
+#include "common/hash.h"
 #include "simulation/simulated_worker.h"
 
 namespace exactsplit {
@@ -16,7 +17,6 @@ SimulatedCluster::SimulatedCluster(const SimulationOptions& simulation_options)
       disks(options.disks),
       contacts(options.machine_count),
       random_(options.seed),
-      expected_decisions_(options.job.compute_expected_decisions()),
       is_silent_(options.machine_count) {
   disks.resize(options.machine_count);
   const size_t started_count = std::min(options.machine_count, options.started_machine_count);
@@ -100,10 +100,15 @@ void SimulatedCluster::deliver_message(Incarnation receiver, const std::shared_p
 }
 
 void SimulatedCluster::check_decisions(const DecisionLog& decisions) {
+  DecisionLog prefix;
+  uint64_t checksum = 0;  // Independent of the log's own checksums, which a mutation test replaces.
   for (size_t step_index = 0; step_index < decisions.size(); ++step_index) {
-    if (*decisions[step_index] != *expected_decisions_.at(step_index)) {
+    const Bytes& decision = decisions.get_decision(step_index);
+    checksum = compute_checksum(decision, checksum);
+    if (checked_histories_[step_index].insert(checksum).second && !options.job.is_expected_decision(prefix, decision))
       throw SafetyViolation(fmt::format("wrong decision at step_index={}", step_index));
-    }
+    has_divergent_histories |= checked_histories_[step_index].size() > 1;
+    prefix.append_decision(decision);
   }
   decision_count = std::max(decision_count, decisions.size());
 }

@@ -61,8 +61,8 @@ struct NetworkConditions {
 
 struct SimulatedStore {
   std::map<uint64_t, PlanPointer> plans;
-  DecisionLog checkpoints;
-  std::map<size_t, wire::TileCheckpoint> tile_checkpoints;  // The last one written, by step index.
+  DecisionLog checkpoints;                                    // The longest history.
+  std::map<uint64_t, wire::TileCheckpoint> tile_checkpoints;  // The last one written, by history checksum.
   size_t checkpoint_write_count = 0;
   std::map<Incarnation, std::pair<WorkerIdentity, Seconds>> leases;  // With the time of the last renewal.
   bool has_outcome = false;
@@ -72,7 +72,9 @@ struct SimulatedStore {
       handle_write;  // Called after a write of a plan or of checkpoints, before its reply.
 
   // Of the first step without a stored decision.
-  size_t count_stored_tiles() { return decode_range_set(tile_checkpoints[checkpoints.size()].finished_tiles()).size(); }
+  size_t count_stored_tiles() {
+    return decode_range_set(tile_checkpoints[checkpoints.get_checksum()].finished_tiles()).size();
+  }
 };
 
 // Runs one job on production Participants in one thread. A run is a pure function of the options and scheduled events.
@@ -94,7 +96,7 @@ class SimulatedCluster {
   // Does nothing if the machine runs.
   void start_machine(size_t machine);
   void send_message(const SimulatedWorker& sender, SendMessage action);
-  // Throws SafetyViolation unless `decisions` is a prefix of the expected ones.
+  // Throws SafetyViolation unless each of `decisions` is the expected one after those before it.
   void check_decisions(const DecisionLog& decisions);
   [[nodiscard]] PlanPointer get_latest_plan() const;
   [[nodiscard]] std::vector<WorkerIdentity> list_leased_workers() const;
@@ -110,6 +112,7 @@ class SimulatedCluster {
   std::vector<SimulatedDisk> disks;                       // By machine. They survive crashes.
   uint64_t built_row_count = 0;  // The sum over tile groups of the rows whose blocks were built.
   size_t decision_count = 0;
+  bool has_divergent_histories = false;  // Members have applied different decisions at one step index.
   size_t computed_tile_count = 0;
   size_t finalized_tile_count = 0;
   std::set<std::pair<uint32_t, uint32_t>> finished_tiles;  // The step and tile index of those ever finalized.
@@ -124,7 +127,7 @@ class SimulatedCluster {
   void deliver_message(Incarnation receiver, const std::shared_ptr<ReceivedMessage>& message);
 
   std::mt19937_64 random_;
-  DecisionLog expected_decisions_;
+  std::map<size_t, std::set<uint64_t>> checked_histories_;  // By the index of their last step.
   std::multimap<Seconds, std::function<void()>> events_;
   std::vector<bool> is_silent_;
   std::vector<size_t> machines_{0};  // By incarnation.

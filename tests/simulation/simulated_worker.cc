@@ -97,7 +97,11 @@ Seconds SimulatedWorker::reserve_uplink() {
 
 // A request takes effect even if its sender crashes or times out.
 void SimulatedWorker::schedule_store_request(const std::function<Event(bool)>& request) {
-  if (!has_store) return;
+  if (!has_store) {
+    return schedule_event(1, [this, request, requester = std::weak_ptr(participant_)] {
+      if (!requester.expired()) schedule_store_request(request);
+    });
+  }
   ++cluster_.store.request_count;
   const Seconds stall = std::max(0.0, cluster_.store.stall_end_time - cluster_.now);
   const bool is_answered = stall == 0 || cluster_.draw_number() < 0.5;
@@ -370,7 +374,9 @@ void SimulatedWorker::perform_action(const FinalizeTile& action) {
   const uint32_t tile_index = action.task.tile_index;
   if (action.task.cached_parts.contains(ModelJob::kOwnerStatePart) && !pinned_tiles_.contains({step_index, tile_index}))
     throw SafetyViolation(fmt::format("the owner lacks the state of tile_index={}", tile_index));
-  const TileResult result{cluster_.options.job.finalize_tile(action.task, action.partials)};
+  TileResult result{cluster_.options.job.finalize_tile(action.task, action.partials)};
+  if (cluster_.options.job.has_divergent_decisions && tile_index == 0)
+    result.entries[ModelJob::kDivergentKey] = identity.api_address;
   if (cluster_.draw_number() < 0.9)
     finalized_groups_.emplace(step_index, layouts_.at(step_index).tiles[tile_index].group_index);
   ++cluster_.finalized_tile_count;
@@ -444,7 +450,7 @@ void SimulatedWorker::perform_action(const StorePlan& action) {
 void SimulatedWorker::perform_action(const StoreCheckpoints& action) {
   schedule_store_request([action, machine = machine_, &store = cluster_.store](bool is_answered) -> Event {
     if (is_answered && action.decisions.size() > store.checkpoints.size()) store.checkpoints = action.decisions;
-    if (is_answered && action.tiles) store.tile_checkpoints[action.decisions.size()] = *action.tiles;
+    if (is_answered && action.tiles) store.tile_checkpoints[action.decisions.get_checksum()] = *action.tiles;
     ++store.checkpoint_write_count;
     if (store.handle_write) store.handle_write(machine);
     return &Participant::handle_checkpoints_stored;
@@ -453,7 +459,7 @@ void SimulatedWorker::perform_action(const StoreCheckpoints& action) {
 
 void SimulatedWorker::perform_action(const LoadTileCheckpoint& action) {
   schedule_store_request([action, &store = cluster_.store](bool is_answered) -> Event {
-    return [token = action.token, checkpoint = is_answered ? store.tile_checkpoints[action.decisions.size()]
+    return [token = action.token, checkpoint = is_answered ? store.tile_checkpoints[action.decisions.get_checksum()]
                                                            : wire::TileCheckpoint()](Participant& participant) {
       participant.handle_tile_checkpoint(token, checkpoint);
     };

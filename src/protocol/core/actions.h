@@ -7,17 +7,16 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/core/decision_log.h"
 #include "protocol/core/plan.h"
 
 namespace exactsplit {
-
-// The serialized wire::Entries of each decided step, in step order.
-using DecisionLog = std::vector<std::shared_ptr<const Bytes>>;
 
 // Identifies one step in one epoch. A reply with an outdated token is ignored.
 struct StepToken {
   uint64_t epoch = 0;
   uint32_t step_index = 0;
+  uint64_t history_checksum = 0;  // Of the decisions before the step.
   bool operator==(const StepToken&) const = default;
 };
 
@@ -108,7 +107,7 @@ struct BeginEpoch {
 // This worker is no longer a member, so its tasks of earlier epochs may be dropped.
 struct CancelTasks {};
 
-// Create the step that follows `decisions`. Reply: handle_step_prepared.
+// Create the step that follows `decisions`, which need not extend the previous ones. Reply: handle_step_prepared.
 struct PrepareStep {
   StepToken token;
   DecisionLog decisions;

@@ -2,23 +2,21 @@
 
 namespace exactsplit {
 
-void JobHistory::add_decision(uint32_t step_index, Bytes decision) {
-  if (step_index != get_step_index()) return;
-  decisions_.push_back(std::make_shared<const Bytes>(std::move(decision)));
+void JobHistory::decide_step(const PreparedStep& step) {
+  DecisionLog decisions = decisions_;
+  decisions.append_entries(step.layout, entries_);
+  set_decisions(std::move(decisions));
+}
+
+void JobHistory::set_decisions(DecisionLog decisions) {
+  if (decisions.get_checksums() == decisions_.get_checksums()) return;
+  decisions_ = std::move(decisions);
   finished_tiles_ = {};
   entries_.clear();
 }
 
-void JobHistory::add_decisions(const wire::Decisions& decisions) {
-  uint32_t step_index = decisions.first_step_index();
-  for (const Bytes& decision : decisions.values()) add_decision(step_index++, decision);
-}
-
-wire::Decisions JobHistory::encode_decisions(uint32_t first_step_index) const {
-  wire::Decisions encoded;
-  encoded.set_first_step_index(first_step_index);
-  for (size_t index = first_step_index; index < decisions_.size(); ++index) encoded.add_values(*decisions_[index]);
-  return encoded;
+void JobHistory::adopt_longer_history(DecisionLog decisions) {
+  if (decisions.size() > decisions_.size()) set_decisions(std::move(decisions));
 }
 
 wire::Entries JobHistory::encode_selected_entries(const std::set<uint64_t>& keys) const {

@@ -6,13 +6,16 @@
 
 namespace exactsplit {
 
-// What one member holds of a job that stays valid in every epoch: the decisions, and the finished tiles of the next
+// What one member holds of a job that outlasts an epoch: the decisions, and the finished tiles of the next
 // step. Its entries include those of every finished tile, and may include parts of others. Not thread-safe.
 class JobHistory {
  public:
   [[nodiscard]] const DecisionLog& get_decisions() const { return decisions_; }
   // Returns the index of the first undecided step.
   [[nodiscard]] uint32_t get_step_index() const { return static_cast<uint32_t>(decisions_.size()); }
+  [[nodiscard]] StepToken get_token(uint64_t epoch) const {
+    return {epoch, get_step_index(), decisions_.get_checksum()};
+  }
   [[nodiscard]] const RangeSet& get_finished_tiles() const { return finished_tiles_; }
   [[nodiscard]] const ResultEntries& get_entries() const { return entries_; }
   // Returns the entries of `keys`, which it must have.
@@ -21,10 +24,12 @@ class JobHistory {
   [[nodiscard]] uint64_t get_root_epoch() const { return root_epoch_; }
   void set_root_epoch(uint64_t epoch) { root_epoch_ = epoch; }
 
-  // Appends the decision if `step_index` is the first undecided step, and ignores it otherwise.
-  void add_decision(uint32_t step_index, Bytes decision);
-  void add_decisions(const wire::Decisions& decisions);
-  [[nodiscard]] wire::Decisions encode_decisions(uint32_t first_step_index) const;
+  // Appends the entries as the decision of `step`, whose tiles are all finished.
+  void decide_step(const PreparedStep& step);
+  // Replaces the decisions. Discards the results of the next step, unless the decisions are the same.
+  void set_decisions(DecisionLog decisions);
+  // Does that only if `decisions` is longer, so that the step index never decreases.
+  void adopt_longer_history(DecisionLog decisions);
 
   // Add results of the current step. Adding a tile twice changes nothing, because each key keeps its best entry.
   void add_own_result(const PreparedStep& step, uint32_t tile_index, const TileResult& result);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "common/release.h"
 
 namespace exactsplit {
 namespace {
@@ -114,6 +115,16 @@ std::vector<WorkerIdentity> Plan::list_members() const {
   std::vector<WorkerIdentity> members;
   for (const Slot slot : topology_.get_members()) members.push_back(get_identity(slot));
   return members;
+}
+
+// A decision's meaning depends on the record, the inventory, the release and the cluster shape that step layouts use.
+// A restart discards all decisions.
+std::string format_lineage(const Plan& plan) {
+  const wire::Plan& content = plan.get_content();
+  const uint64_t shape = compute_checksum(content.initial_capacity().SerializeAsString(),
+                                          content.initial_worker_count() ^ content.job().record_checksum()) +
+                         content.job().restart_epoch() + (uint64_t{content.initial_row_group_width()} << 32);
+  return fmt::format("{}-{}-{:016x}", content.job().inventory_digest(), get_release(), shape);
 }
 
 }  // namespace exactsplit

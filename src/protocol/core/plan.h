@@ -61,4 +61,7 @@ class Plan {
 
 using PlanPointer = std::shared_ptr<const Plan>;
 
+// Returns text that is equal for two plans if the decisions of one apply to the other.
+std::string format_lineage(const Plan& plan);
+
 }  // namespace exactsplit

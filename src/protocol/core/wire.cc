@@ -45,14 +45,18 @@ WorkerIdentity decode_identity(const wire::Member& member) {
   return {member.incarnation(), member.api_address(), member.peer_address()};
 }
 
-ResultEntries decode_decision(ByteView bytes) {
-  wire::Entries encoded;
-  if (!encoded.ParseFromString(bytes)) throw_internal("cannot decode a decision of {} bytes", bytes.size());
+ResultEntries take_entries(wire::Entries& encoded) {
   ResultEntries entries;
   for (wire::Entries::Entry& entry : *encoded.mutable_entries()) {
     entries.emplace_hint(entries.end(), entry.key(), std::move(*entry.mutable_value()));
   }
   return entries;
+}
+
+ResultEntries decode_decision(ByteView bytes) {
+  wire::Entries encoded;
+  if (!encoded.ParseFromString(bytes)) throw_internal("cannot decode a decision of {} bytes", bytes.size());
+  return take_entries(encoded);
 }
 
 bool is_bulk_message(const wire::Message& message) {

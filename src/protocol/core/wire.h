@@ -16,6 +16,8 @@ wire::Entries encode_entries(const ResultEntries& entries);
 wire::Member encode_identity(const WorkerIdentity& identity);
 WorkerIdentity decode_identity(const wire::Member& member);
 
+// Moves the values out of `encoded`.
+ResultEntries take_entries(wire::Entries& encoded);
 // Parses a serialized wire::Entries. Throws kInternal if `bytes` is malformed.
 ResultEntries decode_decision(ByteView bytes);
 

@@ -7,6 +7,7 @@
 namespace exactsplit {
 
 void ParticipantState::set_plan(PlanPointer new_plan) {
+  if (plan && format_lineage(*plan) != format_lineage(*new_plan)) history = {};
   plan = std::move(new_plan);
   plan_time = now;
   suspected_peers.clear();
@@ -41,7 +42,7 @@ void ParticipantState::announce_plan(const WorkerIdentity& peer, bool includes_d
   wire::Message message;
   message.set_epoch(get_epoch());
   message.mutable_plan_announcement();
-  if (includes_decisions) *message.mutable_inherited_decisions() = history.encode_decisions(0);
+  if (includes_decisions) *message.mutable_inherited_decisions() = history.get_decisions().encode_difference({});
   actions.emplace_back(SendMessage{peer, std::move(message), plan->get_bytes()});
 }
 

@@ -70,6 +70,7 @@ struct ParticipantState {
   std::optional<InputOutage> input_outage;  // Outlasts the epochs that retry the rows, until a tile is finished.
   ActionQueue actions;
 
+  // Discards the history if it does not apply to `new_plan`.
   void set_plan(PlanPointer new_plan);
   // Forgets the earlier terminations of those workers that still hold a lease.
   void revoke_terminations(const std::vector<WorkerIdentity>& leased_workers);
@@ -80,9 +81,7 @@ struct ParticipantState {
   [[nodiscard]] std::optional<Slot> find_own_slot() const {
     return plan && !plan->is_suspended() ? plan->find_slot(options.identity.incarnation) : std::nullopt;
   }
-  [[nodiscard]] bool is_current(StepToken token) const {
-    return token == StepToken{get_epoch(), history.get_step_index()};
-  }
+  [[nodiscard]] bool is_current(StepToken token) const { return token == history.get_token(get_epoch()); }
   [[nodiscard]] bool is_member() const { return find_own_slot().has_value(); }
   [[nodiscard]] bool is_suspended() const { return plan && plan->is_suspended(); }
   // Returns whether the plan is suspended, and this worker must write the next one. Others may write it too.

@@ -63,8 +63,9 @@ std::vector<Slot> PeerLinks::list_peers() const {
   return slots;
 }
 
-void PeerLinks::send_message(Slot peer, uint32_t step_index, wire::Message message, Bytes payload) {
-  message.set_step_index(step_index);
+void PeerLinks::send_message(Slot peer, StepToken step, wire::Message message, Bytes payload) {
+  message.set_step_index(step.step_index);
+  message.set_history_checksum(step.history_checksum);
   message.set_sequence_number(++links_.at(plan_->get_member(peer).incarnation()).sent_count);
   enqueue_message(peer, std::move(message), std::move(payload));
 }

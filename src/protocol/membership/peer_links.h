@@ -30,7 +30,7 @@ class PeerLinks {
   void set_silence_factor(double factor) { timeouts_.silence_factor = factor; }
 
   // Sends a message that must arrive. If it does not, the link fails at one of its ends.
-  void send_message(Slot peer, uint32_t step_index, wire::Message message, Bytes payload = {});
+  void send_message(Slot peer, StepToken step, wire::Message message, Bytes payload = {});
   // Adds the state of each link to `heartbeat`.
   void send_heartbeats(uint32_t step_index, wire::Heartbeat heartbeat, Seconds now);
 

@@ -190,7 +190,7 @@ void Proposer::decide_attempt(const Polling& polling) {
   if (summary.has_busy_worker && !state_.is_member()) {
     if (state_.plan && state_.plan->get_content().is_requeued()) {
       state_.history = {};
-      snapshot_.checkpoints.clear();
+      snapshot_.checkpoints = {};
       snapshot_.omits_checkpoints = true;
     }
     return fail_attempt({.kind = PlanBlocker::Kind::kWorkersBusy, .queue = summary.queue},

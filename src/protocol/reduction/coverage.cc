@@ -28,7 +28,9 @@ bool fits_in_link_budget(uint64_t size_bytes, uint64_t budget_bytes) { return si
 
 bool fits_in_merger_budget(uint64_t size_bytes, uint64_t budget_bytes) { return size_bytes <= budget_bytes; }
 
-bool is_from_step(const wire::Message& message, uint32_t step_index) { return message.step_index() == step_index; }
+bool is_from_step(const wire::Message& message, StepToken step) {
+  return message.step_index() == step.step_index && message.history_checksum() == step.history_checksum;
+}
 
 bool covers_all_tiles(const RangeSet& finished_tiles, const RangeSet& required_tiles) {
   return required_tiles.compute_difference(finished_tiles).empty();

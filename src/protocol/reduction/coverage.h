@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/range_set.h"
-#include "protocol/core/plan.h"
+#include "protocol/core/actions.h"
 
 namespace exactsplit {
 
@@ -11,8 +11,8 @@ namespace exactsplit {
 // Plan check: `message` describes rows as `plan` assigns them.
 bool is_from_plan(const wire::Message& message, const Plan& plan);
 
-// Step check: `message` holds results of the step `step_index`.
-bool is_from_step(const wire::Message& message, uint32_t step_index);
+// Step check: `message` holds results of the step `step`, after the same decisions.
+bool is_from_step(const wire::Message& message, StepToken step);
 
 // Row coverage: the sender's partial sum `partial_id` was not merged.
 bool is_first_partial(const RangeSet& merged_ids, uint32_t partial_id);

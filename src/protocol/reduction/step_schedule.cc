@@ -42,7 +42,7 @@ Slot StepSchedule::find_first_merger(size_t position) const {
 }
 
 void StepSchedule::send_message(Slot peer, wire::Message message, Bytes payload) const {
-  links.send_message(peer, token.step_index, std::move(message), std::move(payload));
+  links.send_message(peer, token, std::move(message), std::move(payload));
 }
 
 uint64_t StepSchedule::get_window_bytes() const {

@@ -22,11 +22,13 @@ StepSequencer::StepSequencer(PeerLinks& links, JobHistory& history, ActionQueue&
       collect_statistics_(collect_statistics),
       reports_early_(links.get_plan().get_content().churn().has_departure_interval() &&
                      links.get_decision_links().parent && links.get_decision_links().children.empty() &&
-                     history.get_step_index() == 0 && history.get_finished_tiles().empty()) {
+                     history.get_step_index() == 0 && history.get_finished_tiles().empty()),
+      initial_decisions_(history.get_decisions()) {
   wire::Message message;
-  message.mutable_sync()->set_decision_count(history_.get_step_index());
+  const std::vector<uint64_t>& checksums = initial_decisions_.get_checksums();
+  message.mutable_sync()->mutable_history_checksums()->Assign(checksums.begin(), checksums.end());
   for (const Slot child : links_.get_decision_links().children) {
-    links_.send_message(child, history_.get_step_index(), message, links_.get_plan().get_bytes());
+    links_.send_message(child, get_token(), message, links_.get_plan().get_bytes());
   }
   prepare_step();  // All members load the job at once, instead of one level of the tree after another.
   advance_state();
@@ -40,35 +42,49 @@ void StepSequencer::handle_message(ReceivedMessage received) {
   if (message.has_lookup_report()) message.set_allocated_report(message.release_lookup_report());
   if (message.has_next_round()) message.set_allocated_start(message.release_next_round());
   if (message.has_sync()) {
-    decision_counts_.try_emplace(*sender, message.sync().decision_count());
+    const auto& checksums = message.sync().history_checksums();
+    history_checksums_.try_emplace(*sender, checksums.begin(), checksums.end());
   } else if (message.has_report()) {
     handle_report(*sender, std::move(message));
   } else if (message.has_result_backup()) {
-    if (step_ && requested_step_ == get_token() && is_from_step(message, history_.get_step_index())) {
+    if (step_ && requested_step_ == get_token() && is_from_step(message, get_token())) {
       handle_result_backup(*sender, message.result_backup());
     }
   } else if (message.has_start()) {
-    // The first Start of an epoch may repeat the current step. Each later one begins a new round or step.
-    const bool is_repeated = message.step_index() == started_step_index_ && message.start().round() <= start_.round();
-    if (state_ != State::kAwaitingStart || message.step_index() < history_.get_step_index() || is_repeated) return;
-    history_.add_decisions(message.start().decisions());
-    if (message.start().has_summary()) actions_.emplace_back(RecordStatistics{message.start().summary()});
-    start_step(std::move(*message.mutable_start()));
+    handle_start(std::move(message));
   } else {
     handle_tile_message(std::move(received));
   }
   advance_state();
 }
 
+void StepSequencer::handle_start(wire::Message message) {
+  // The first Start of an epoch may repeat the current step. Each later one begins a new round or step.
+  const bool is_repeated = message.step_index() == started_step_index_ && message.start().round() <= start_.round();
+  if (state_ != State::kAwaitingStart || message.step_index() < history_.get_step_index() || is_repeated) return;
+  std::optional<DecisionLog> decisions = history_.get_decisions().apply_difference(message.start().decisions());
+  if (!decisions) return;  // The Start is for an earlier participant of this worker.
+  history_.set_decisions(*std::move(decisions));
+  if (message.start().has_summary()) actions_.emplace_back(RecordStatistics{message.start().summary()});
+  start_step(std::move(*message.mutable_start()));
+}
+
 void StepSequencer::handle_report(Slot child, wire::Message message) {
   const bool is_in_round = state_ == State::kStarting || state_ == State::kLookingUp || state_ == State::kRunning;
-  const bool is_expected = message.report().is_sync_reply()
-                               ? state_ == State::kSynchronizing
-                               : is_in_round && message.step_index() == history_.get_step_index() &&
-                                     message.report().round() == start_.round();
+  const bool is_expected = message.report().is_sync_reply() ? state_ == State::kSynchronizing
+                                                            : is_in_round && is_from_step(message, get_token()) &&
+                                                                  message.report().round() == start_.round();
   if (!is_expected || std::ranges::count(links_.get_decision_links().children, child) == 0) return;
-  history_.add_decisions(message.report().decisions());
-  decision_counts_[child] = message.step_index();
+  if (const wire::Report& report = message.report(); report.is_sync_reply()) {
+    if (message.step_index() > history_.get_step_index()) {
+      std::optional<DecisionLog> decisions = initial_decisions_.apply_difference(report.decisions());
+      if (!decisions) return;  // The reply is for an earlier participant of this worker.
+      history_.set_decisions(*std::move(decisions));
+    }
+    history_checksums_[child].assign(report.history_checksums().begin(), report.history_checksums().end());
+  } else {
+    history_checksums_[child] = history_.get_decisions().get_checksums();
+  }
   child_reports_[child] = std::move(message);
 }
 
@@ -86,7 +102,7 @@ void StepSequencer::handle_tile_message(ReceivedMessage received) {
   if (message.step_index() < history_.get_step_index()) return;
   if (!reducer_ || message.step_index() > history_.get_step_index()) {
     if (!message.has_heartbeat()) early_messages_.push_back(std::move(received));
-  } else {
+  } else if (message.has_heartbeat() || is_from_step(message, get_token())) {
     reducer_->handle_message(*links_.get_plan().find_slot(received.sender.incarnation), message,
                              std::move(received.payload));
   }
@@ -148,7 +164,7 @@ void StepSequencer::send_result_backup() {
   *backup.mutable_finished_tiles() = encode_range_set(std::exchange(backup_tiles_, {}));
   *backup.mutable_entries() = history_.encode_selected_entries(std::exchange(backup_keys_, {}));
   backup.set_round(start_.round());
-  links_.send_message(tree.parent ? *tree.parent : tree.children.back(), history_.get_step_index(), std::move(message));
+  links_.send_message(tree.parent ? *tree.parent : tree.children.back(), get_token(), std::move(message));
 }
 
 bool StepSequencer::has_pending_task() const {
@@ -159,7 +175,7 @@ bool StepSequencer::has_pending_task() const {
 void StepSequencer::advance_state() {
   const TreeLinks& tree = links_.get_decision_links();
   if (state_ == State::kSynchronizing) {
-    if (tree.parent && !decision_counts_.contains(*tree.parent)) return;
+    if (tree.parent && !history_checksums_.contains(*tree.parent)) return;
     const bool has_checkpoint = tree.parent || load_checkpoint();
     if (child_reports_.size() == tree.children.size() && (prepare_step() || reports_early_) && has_checkpoint)
       finish_round();
@@ -216,8 +232,8 @@ void StepSequencer::start_step(wire::Start start) {
   for (const Slot child : links_.get_decision_links().children) {
     wire::Message message;
     wire::Start& child_start = *(start_.round() == 0 ? message.mutable_start() : message.mutable_next_round()) = start_;
-    *child_start.mutable_decisions() = history_.encode_decisions(decision_counts_.at(child));
-    links_.send_message(child, history_.get_step_index(), std::move(message));
+    *child_start.mutable_decisions() = history_.get_decisions().encode_difference(history_checksums_.at(child));
+    links_.send_message(child, get_token(), std::move(message));
   }
   prepare_step();
 }
@@ -277,7 +293,7 @@ void StepSequencer::start_reduction() {
 // Moves the children's results to the history.
 void StepSequencer::merge_child_results() {
   for (auto& [child, message] : child_reports_) {
-    if (message.step_index() != history_.get_step_index()) continue;
+    if (!is_from_step(message, get_token())) continue;
     history_.add_results(*step_, message.report().finished_tiles(), message.report().entries());
     message.mutable_report()->clear_entries();
     message.mutable_report()->clear_finished_tiles();
@@ -301,7 +317,10 @@ void StepSequencer::finish_round() {
   wire::Report report = merge_child_reports();
   if (const std::optional<Slot> parent = links_.get_decision_links().parent) {
     report.set_is_sync_reply(is_sync);
-    if (is_sync) *report.mutable_decisions() = history_.encode_decisions(decision_counts_.at(*parent));
+    if (const DecisionLog& decisions = history_.get_decisions(); is_sync) {
+      *report.mutable_decisions() = decisions.encode_difference(history_checksums_.at(*parent));
+      report.mutable_history_checksums()->Assign(decisions.get_checksums().begin(), decisions.get_checksums().end());
+    }
     *report.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
     *report.mutable_entries() = encode_entries(history_.get_entries());
     return send_report(std::move(report));
@@ -320,7 +339,7 @@ void StepSequencer::send_report(wire::Report report) {
   wire::Message message;
   report.set_round(start_.round());
   *(state_ == State::kLookingUp ? message.mutable_lookup_report() : message.mutable_report()) = std::move(report);
-  links_.send_message(links_.get_decision_links().parent.value(), history_.get_step_index(), std::move(message));
+  links_.send_message(links_.get_decision_links().parent.value(), get_token(), std::move(message));
   state_ = State::kAwaitingStart;
 }
 
@@ -328,7 +347,7 @@ void StepSequencer::decide_step(const wire::Report& report) {
   wire::Start start;
   *start.mutable_summary() = summarize_step(report.statistics());
   if (lookup_) lookup_->write_summary(*start.mutable_summary());
-  history_.add_decision(history_.get_step_index(), encode_entries(history_.get_entries()).SerializeAsString());
+  history_.decide_step(*step_);
   actions_.emplace_back(RecordStatistics{start.summary(), {report.statistics().begin(), report.statistics().end()}});
   start_step(std::move(start));
 }

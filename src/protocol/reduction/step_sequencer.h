@@ -12,10 +12,10 @@
 namespace exactsplit {
 
 // Runs a job's steps on one member for one epoch, in rounds over the decision tree:
-//   1. Sync goes down, and Reports bring every decision and finished tile that any member holds to the root. A new
-//      root adds the tiles of the last checkpoint.
-//   2. Start goes down with the decisions that each child lacks. If tiles have parts, StepLookup's rounds follow, each
-//      with Reports and another Start. Then the members reduce the unfinished tiles.
+//   1. Sync goes down, and Reports bring the longest history of any member to the root, with every finished tile that
+//      follows it. A new root adds the tiles of the last checkpoint.
+//   2. Start goes down with the decisions that each child lacks, which replace those of another history. If tiles have
+//      parts, StepLookup's rounds follow, each with Reports and another Start. Then the members reduce the other tiles.
 //   3. Reports bring the winners up. The root decides when they cover every tile, and continues at 2.
 // Not thread-safe.
 class StepSequencer {
@@ -47,7 +47,8 @@ class StepSequencer {
  private:
   enum class State { kSynchronizing, kAwaitingStart, kStarting, kLookingUp, kRunning, kComplete };
 
-  [[nodiscard]] StepToken get_token() const { return {links_.get_plan().get_epoch(), history_.get_step_index()}; }
+  [[nodiscard]] StepToken get_token() const { return history_.get_token(links_.get_plan().get_epoch()); }
+  void handle_start(wire::Message message);
   void handle_report(Slot child, wire::Message message);
   void handle_result_backup(Slot sender, const wire::Report& backup);
   void handle_tile_message(ReceivedMessage received);
@@ -78,7 +79,8 @@ class StepSequencer {
   // so it answers the synchronization and the first lookup round at once.
   bool reports_early_;
   State state_ = State::kSynchronizing;
-  std::map<Slot, uint32_t> decision_counts_;  // How many decisions each neighbor is known to hold.
+  const DecisionLog initial_decisions_;                      // As in the Sync, to which the children's replies refer.
+  std::map<Slot, std::vector<uint64_t>> history_checksums_;  // Of the decisions that each neighbor is known to hold.
   std::map<Slot, wire::Message> child_reports_;
   std::optional<StepToken> requested_step_;
   std::optional<PreparedStep> step_;

@@ -1,10 +1,11 @@
 #include "worker/engine/recovery_store.h"
 
+#include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 
-#include "common/hash.h"
-#include "common/release.h"
+#include "protocol/core/history_checksum.h"
 #include "store/object_format.h"
 #include "store/unreadable_object.h"
 #include "worker/job_store/job_store.h"
@@ -20,11 +21,40 @@ std::string append_number(const std::string& prefix, uint64_t number) {
   return fmt::format("{}{:010}", prefix, number);
 }
 
-// The decisions determine the next step with its guess, features, nodes and tiles.
+// Identifies the step that follows the first `count` decisions, which determine its guess, features, nodes and tiles.
+std::string identify_step(size_t count, uint64_t history_checksum) {
+  return fmt::format("{:010}-{:016x}-", count, history_checksum);
+}
+
 std::string identify_next_step(const DecisionLog& decisions) {
-  uint64_t checksum = 0;
-  for (const auto& decision : decisions) checksum = compute_checksum(*decision, checksum);
-  return fmt::format("{:010}-{:016x}-", decisions.size(), checksum);
+  return identify_step(decisions.size(), decisions.get_checksum());
+}
+
+// A decision's name has the checksums before and after it, so the decisions of all histories form a tree.
+std::string format_decision_name(size_t step_index, uint64_t previous_checksum, uint64_t checksum) {
+  return fmt::format("{}{:016x}", identify_step(step_index, previous_checksum), checksum);
+}
+
+// Returns the keys of the longest path from the root of that tree. `entries` are in key order, and so in step order.
+std::vector<std::string> find_longest_history(const std::vector<StoreEntry>& entries, size_t prefix_size) {
+  constexpr size_t kChecksumDigitCount = 16;
+  const std::string first_step = identify_step(0, 0);
+  const auto get_step = [&](const std::string& key) { return key.substr(prefix_size, first_step.size()); };
+  // By reachable step: the number of earlier decisions, and the key of the last one.
+  std::map<std::string, std::pair<size_t, std::string>> steps{{first_step, {}}};
+  std::string last_key;
+  for (const StoreEntry& entry : entries) {
+    if (entry.key.size() != prefix_size + first_step.size() + kChecksumDigitCount) continue;
+    const auto step = steps.find(get_step(entry.key));
+    if (step == steps.end()) continue;
+    last_key = entry.key;
+    const size_t count = step->second.first + 1;
+    steps[fmt::format("{:010}-{}-", count, last_key.substr(last_key.size() - kChecksumDigitCount))] = {count, last_key};
+  }
+  std::vector<std::string> keys;
+  for (std::string key = last_key; !key.empty(); key = steps.at(get_step(key)).second) keys.push_back(key);
+  std::ranges::reverse(keys);
+  return keys;
 }
 
 }  // namespace
@@ -99,16 +129,6 @@ void RecoveryStore::probe_plan_write() const {
   }
 }
 
-// A decision's meaning depends on the record, the inventory, the release and the cluster shape that step layouts use.
-// A restart discards all decisions.
-std::string format_lineage(const Plan& plan) {
-  const wire::Plan& content = plan.get_content();
-  const uint64_t shape = compute_checksum(content.initial_capacity().SerializeAsString(),
-                                          content.initial_worker_count() ^ content.job().record_checksum()) +
-                         content.job().restart_epoch() + (uint64_t{content.initial_row_group_width()} << 32);
-  return fmt::format("{}-{}-{:016x}", content.job().inventory_digest(), get_release(), shape);
-}
-
 std::string RecoveryStore::get_checkpoint_prefix(const Plan& plan) const {
   return fmt::format("{}steps/{}-", prefix_, format_lineage(plan));
 }
@@ -116,10 +136,15 @@ std::string RecoveryStore::get_checkpoint_prefix(const Plan& plan) const {
 DecisionLog RecoveryStore::load_checkpoints(const Plan& plan, const std::function<void(uint64_t)>& check_size) const {
   DecisionLog decisions;
   uint64_t size_bytes = 0;
-  while (auto decision = read_intact_object(store_, append_number(get_checkpoint_prefix(plan), decisions.size()))) {
+  const std::string prefix = get_checkpoint_prefix(plan);
+  for (const std::string& key : find_longest_history(store_.probe_prefix(prefix), prefix.size())) {
+    std::optional<Bytes> decision = read_intact_object(store_, key);
+    if (!decision) break;
+    const uint64_t checksum = extend_history_checksum(decisions.get_checksum(), *decision);
+    if (key != prefix + format_decision_name(decisions.size(), decisions.get_checksum(), checksum)) break;
     size_bytes += decision->size();
     check_size(size_bytes);
-    decisions.push_back(std::make_shared<const Bytes>(std::move(*decision)));
+    decisions.append_decision(std::move(*decision));
   }
   return decisions;
 }
@@ -144,8 +169,9 @@ void RecoveryStore::store_checkpoints(const Plan& plan, const StoreCheckpoints& 
   for (StoreEntry& entry : store_.probe_prefix(prefix_ + "steps/")) stored_keys.insert(std::move(entry.key));
   const std::string prefix = get_checkpoint_prefix(plan);
   for (size_t step_index = 0; step_index < decisions.size(); ++step_index) {
-    const std::string key = append_number(prefix, step_index);
-    if (!stored_keys.contains(key)) store_.put_if_absent(key, *decisions[step_index]);
+    const std::string key = prefix + format_decision_name(step_index, decisions.get_checksum(step_index),
+                                                          decisions.get_checksum(step_index + 1));
+    if (!stored_keys.contains(key)) store_.put_if_absent(key, decisions.get_decision(step_index));
   }
   if (!checkpoints.tiles) return;
   const std::string step_prefix = get_tile_prefix(plan) + identify_next_step(decisions);

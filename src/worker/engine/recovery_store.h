@@ -11,9 +11,6 @@ namespace exactsplit {
 // Returns nothing for a corrupt or unreadable object too: all recovery state can be recomputed.
 std::optional<Bytes> read_intact_object(Store& store, const std::string& key);
 
-// Returns text that is equal for two plans if the decisions of one apply to the other.
-std::string format_lineage(const Plan& plan);
-
 // One job's plans, checkpoints and crash records. Methods block and throw as Store does. Thread-safe.
 class RecoveryStore {
  public:
@@ -33,8 +30,8 @@ class RecoveryStore {
   // Puts and removes an empty object at the key of epoch 0, which no plan has.
   void probe_plan_write() const;
 
-  // Returns the stored decisions from the first step up to the first gap. Calls `check_size` with their total size so
-  // far, after each.
+  // Returns the longest stored history, up to its first defective decision. Calls `check_size` with the decisions'
+  // total size so far, after each.
   [[nodiscard]] DecisionLog load_checkpoints(const Plan& plan, const std::function<void(uint64_t)>& check_size) const;
   // Returns the intact checkpoint with the most tiles of the step that follows `decisions`, or an empty one.
   [[nodiscard]] wire::TileCheckpoint load_tile_checkpoint(const Plan& plan, const DecisionLog& decisions) const;

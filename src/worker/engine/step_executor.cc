@@ -88,7 +88,8 @@ void StepExecutor::run_handler(const ExchangeHeader& request, const std::functio
   try {
     call();
   } catch (const std::exception& exception) {
-    post_task_error({request.step.epoch, request.step.step_index}, exception, request.shard);
+    post_task_error({request.step.epoch, request.step.step_index, request.step.history_checksum}, exception,
+                    request.shard);
     throw;
   }
 }
@@ -190,7 +191,8 @@ void StepExecutor::start_action(PrepareStep action) {
   resources_.event_loop.run_blocking(guard_task<std::lock_guard<std::mutex>>(
       preparation_mutex_, token, {}, [=, this, epoch = epoch_, decisions = std::move(action.decisions)] {
         PreparedStep step = prepare_step(epoch, decisions);
-        exchange_.begin_step(exchange_generation, {token.epoch, token.step_index, epoch.plan->get_digest()},
+        exchange_.begin_step(exchange_generation,
+                             {token.epoch, token.step_index, epoch.plan->get_digest(), token.history_checksum},
                              create_member_finder(epoch.plan, epoch.slot));
         callbacks_.post_prepared_step(token, std::move(step));
       }));
@@ -215,7 +217,7 @@ PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionL
   if (std::exchange(recorded_epoch_, epoch.plan->get_epoch()) != epoch.plan->get_epoch()) {
     begin_epoch(epoch);
   }
-  if (!program_ || applied_decision_count_ < decisions.size()) advance_program(decisions);
+  if (!program_ || applied_checksums_ != decisions.get_checksums()) advance_program(decisions);
   if (!step_) return {};
   loader_->get_task_queue().set_scan_id(loader_->get_blocks().get_scan_id());
   StepLayout layout = step_->get_layout();
@@ -309,21 +311,24 @@ void StepExecutor::replace_read_plan(std::shared_ptr<ReadPlan> plan, std::shared
   block_loader_.swap(block_loader);
 }
 
-// After an exception program_ is null, so the next call replays all decisions on a new program.
+// A new program replays all decisions after an exception, which leaves program_ null, and after a change of history.
 void StepExecutor::advance_program(const DecisionLog& decisions) {
   exchange_.wait_for_handlers();
   const std::lock_guard lock(step_mutex_);
   std::unique_ptr<JobProgram> program = std::move(program_);
-  if (!program) {
-    applied_decision_count_ = 0;
+  if (!program || decisions.count_common_decisions(applied_checksums_) < applied_checksums_.size()) {
+    step_.reset();
+    program.reset();
+    applied_checksums_.clear();
     program = create_program(*context_);
     step_ = program->create_step();
   }
-  for (; applied_decision_count_ < decisions.size(); ++applied_decision_count_) {
-    step_.reset();
-    program->apply_decision(decode_decision(*decisions[applied_decision_count_]));
+  for (size_t step_index = applied_checksums_.size(); step_index < decisions.size(); ++step_index) {
+    const StepLayout layout = step_ ? std::exchange(step_, nullptr)->get_layout() : StepLayout();
+    program->apply_decision(decisions.decode_entries(step_index, layout));
     step_ = program->create_step();
   }
+  applied_checksums_ = decisions.get_checksums();
   program_ = std::move(program);
 }
 

@@ -114,7 +114,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::shared_ptr<void> request_rate_share_;  // Used only on the event loop.
   std::unique_ptr<JobProgram> program_;
   std::unique_ptr<Step> step_;
-  size_t applied_decision_count_ = 0;
+  std::vector<uint64_t> applied_checksums_;  // DecisionLog::get_checksums of the decisions that program_ has applied.
 };
 
 }  // namespace exactsplit

@@ -22,6 +22,7 @@ Bytes encode_exchange_header(const ExchangeHeader& header) {
   writer.write_varint(header.step.epoch);
   writer.write_fixed(header.step.step_index);
   writer.write_fixed(header.step.plan_digest);
+  writer.write_fixed(header.step.history_checksum);
   writer.write_varint(header.request_id);
   writer.write_string(header.method_name);
   writer.write_varint(header.shard.begin);
@@ -38,7 +39,8 @@ ExchangeHeader decode_exchange_header(ByteView bytes) {
   if (kind > kMaxKind) throw_internal("cannot decode exchange header: kind={}, expected at most {}", kind, kMaxKind);
   ExchangeHeader header{.kind = static_cast<ExchangeFrameKind>(kind),
                         .job_key = std::string(reader.read_string()),
-                        .step = {reader.read_varint(), reader.read_fixed<uint32_t>(), reader.read_fixed<uint64_t>()},
+                        .step = {reader.read_varint(), reader.read_fixed<uint32_t>(), reader.read_fixed<uint64_t>(),
+                                 reader.read_fixed<uint64_t>()},
                         .request_id = reader.read_varint(),
                         .method_name = std::string(reader.read_string()),
                         .shard = {reader.read_varint(), reader.read_varint()},

@@ -22,6 +22,7 @@ struct StepIdentity {
   uint64_t epoch = 0;
   uint32_t step_index = 0;
   uint64_t plan_digest = 0;
+  uint64_t history_checksum = 0;  // Of the decisions before the step.
 
   bool operator==(const StepIdentity&) const = default;
 };

@@ -16,6 +16,11 @@ bool is_earlier(const StepIdentity& left, const StepIdentity& right) {
   return std::tie(left.epoch, left.step_index) < std::tie(right.epoch, right.step_index);
 }
 
+// A member prepares its own next step until the root's first Start replaces its history.
+bool differs_only_in_history(StepIdentity left, const StepIdentity& right) {
+  return std::exchange(left.history_checksum, right.history_checksum) != right.history_checksum && left == right;
+}
+
 // Such requests usually wait for one computation, so serving both at once would only occupy a thread.
 bool needs_same_data(const ExchangeFrame& left, const ExchangeFrame& right) {
   return left.header.shard == right.header.shard && left.header.argument_checksum == right.header.argument_checksum &&
@@ -120,7 +125,7 @@ void RequestServer::send_status(const ExchangeFrame& request, ExchangeFrameKind 
 
 void RequestServer::queue_request(ExchangeFrame request) {
   const StepIdentity& step = request.header.step;
-  if (is_earlier(step_, step) || (step == step_ && !is_step_running_))
+  if (is_earlier(step_, step) || (step == step_ && !is_step_running_) || differs_only_in_history(step, step_))
     return early_requests_.push_back(std::move(request));
   if (step != step_) return send_status(request, ExchangeFrameKind::kFailed);
   const auto entry = methods_.find(request.header.method_name);

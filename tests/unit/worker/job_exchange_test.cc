@@ -124,6 +124,16 @@ TEST_F(JobExchangeTest, GetsNoReplyFromAnotherPlanOrALaterStep) {
   EXPECT_EQ(exchange.fetch_reply(kLeafMethod, get_target(2), "a"), std::nullopt);
 }
 
+TEST_F(JobExchangeTest, GetsAReplyOnlyAfterTheMemberHasAdoptedTheSameHistory) {
+  JobExchange& exchange = start_member(0);
+  start_member(1);
+  begin_step(1, {.epoch = 1, .history_checksum = 7});
+  const std::unique_ptr<PendingReply> pending = exchange.send_request(kLeafMethod, get_target(1), "a");
+  EXPECT_FALSE(pending->wait_until_finished(JobExchange::Clock::now() + std::chrono::milliseconds(50)));
+  begin_step(1, {1, 0});
+  EXPECT_EQ(pending->wait_for_reply(), "1:a");
+}
+
 TEST_F(JobExchangeTest, CancelsAWaitAndRepeatsItsRequestInTheNextEpoch) {
   JobExchange& exchange = start_member(0);
   const std::unique_ptr<PendingReply> pending = exchange.send_request(kLeafMethod, get_target(1), "a");

@@ -23,7 +23,12 @@ wire::Plan create_content() {
   return content;
 }
 
-DecisionLog create_log(const Bytes& decision) { return {std::make_shared<const Bytes>(decision)}; }
+// Each character of `text` is one decision.
+DecisionLog create_log(std::string_view text) {
+  DecisionLog log;
+  for (const char decision : text) log.append_decision(Bytes(1, decision));
+  return log;
+}
 
 class RecoveryStoreTest : public testing::Test {
  protected:
@@ -37,6 +42,15 @@ class RecoveryStoreTest : public testing::Test {
                                             const wire::Plan& content = create_content()) const {
     const Plan plan(content.SerializeAsString());
     return decode_range_set(recovery_store_.load_tile_checkpoint(plan, decisions).finished_tiles()).size();
+  }
+
+  void store_decisions(std::string_view text) const { recovery_store_.store_checkpoints(plan_, {create_log(text)}); }
+
+  [[nodiscard]] std::string load_decisions() const {
+    const DecisionLog log = recovery_store_.load_checkpoints(plan_, [](uint64_t) {});
+    std::string text;
+    for (size_t index = 0; index < log.size(); ++index) text += log.get_decision(index);
+    return text;
   }
 
   [[nodiscard]] std::vector<StoreEntry> list_tile_objects() const { return store_->list("jobs/job/steps/tiles-"); }
@@ -55,6 +69,30 @@ TEST_F(RecoveryStoreTest, KeepsTheLastTwoTileCheckpointsOfTheLatestStep) {
   EXPECT_EQ(list_tile_objects().size(), 2);
   EXPECT_EQ(count_loaded_tiles(), 100);
   EXPECT_EQ(recovery_store_.load_checkpoints(plan_, [](uint64_t) {}).size(), 1);
+}
+
+TEST_F(RecoveryStoreTest, LoadsTheLongestHistoryWithoutDecisionsOfOthers) {
+  EXPECT_EQ(load_decisions(), "");
+  store_decisions("abc");
+  store_decisions("aXYZ");
+  EXPECT_EQ(load_decisions(), "aXYZ");
+  store_decisions("abcde");
+  store_decisions("Q");
+  EXPECT_EQ(load_decisions(), "abcde");
+}
+
+TEST_F(RecoveryStoreTest, EndsAHistoryAtAMissingOrMisplacedDecision) {
+  store_decisions("abcde");
+  const std::vector<StoreEntry> entries = store_->list("jobs/job/steps/");
+  store_->remove(entries.at(3).key);
+  EXPECT_EQ(load_decisions(), "abc");
+  store_->put_if_absent(entries.at(3).key, "X");
+  EXPECT_EQ(load_decisions(), "abc");
+}
+
+TEST_F(RecoveryStoreTest, SkipsDecisionsWhoseKeyHasOnlyTheStepIndex) {
+  store_->put_if_absent(fmt::format("jobs/job/steps/{}-0000000000", format_lineage(plan_)), "X");
+  EXPECT_EQ(load_decisions(), "");
 }
 
 TEST_F(RecoveryStoreTest, KeepsALaterCheckpointWhenAFormerRootWrites) {
