@@ -27,7 +27,7 @@ namespace {
 // Plus a column index: the key of its findings.
 constexpr uint64_t kFirstFindingsKey = uint64_t{1} << 32;
 
-// Each level needs its own counters. Six explain over 90% of the variance of normal and of lognormal amounts.
+// Each level needs its own counters. Six explain about 90% of the variance of normal and of lognormal amounts.
 constexpr size_t kMaxLevelCount = 6;
 
 // Beyond this many distinct numbers, counting by value is no faster than scan_numbers.
