@@ -15,6 +15,7 @@
 #include "input/inspection/named_table_files.h"
 #include "input/inspection/pinned_csv_options.h"
 #include "input/inspection/table_inventory.h"
+#include "input/inspection/truncated_csv.h"
 #include "input/inventory/content_digest.h"
 #include "input/inventory/csv_limits.h"
 #include "input/inventory/inspection_reservation.h"
@@ -126,6 +127,7 @@ InputFile inspect_content(const InputStorage& storage, const FileReader& reader,
   const CsvOptions options = apply_pinned_csv_layout(content, csv_options);
   file.csv = index_csv(content, options, task_runner);
   confirm_csv_header(storage, content, options, *file.csv);
+  file.csv_ending = inspect_csv_ending(content, options);
   for (const CsvBlock& block : file.csv->blocks) file.row_count += block.row_count;
   if (file.row_count == 0) file.column_names = read_csv_names(content, *file.csv);
   file.lacks_partition_columns =
@@ -259,6 +261,7 @@ Inventory build_inventory(const JobInput& input, const InputStorage& storage, Ta
   for (const size_t index : select_files_to_hash(storage, files, input.reader_version))
     files[index] = inspect_file(files[index].uri, input.csv, storage, task_runner, LocalPin::kContent);
   check_no_duplicates(storage, files, input.reader_version, task_runner);
+  check_no_truncated_csv(files, input);
   check_table_file_list(storage, files, input, memory);
   std::vector<std::string> column_order = read_column_order(storage, files, input.reader_version);
   return assemble_inventory(std::move(files), input, std::move(column_order));

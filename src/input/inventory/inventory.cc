@@ -129,7 +129,10 @@ void stream_inventory(const Inventory& inventory, const std::function<void(ByteV
 Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input, std::vector<std::string> column_order,
                              std::optional<TableDescription> table) {
   check_staged_files_reached_once(files, input);
-  for (InputFile& file : files) file.partial_checksum = 0;
+  for (InputFile& file : files) {
+    file.partial_checksum = 0;
+    file.csv_ending = CsvEnding::kUnknown;
+  }
   const auto get_key = [](const InputFile& file) { return std::tie(file.uri, file.version); };
   if (!std::ranges::is_sorted(files, {}, get_key)) std::ranges::sort(files, {}, get_key);
   remove_replicas(files);

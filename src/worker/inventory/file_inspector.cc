@@ -8,6 +8,7 @@
 #include "input/inspection/duplicate_files.h"
 #include "input/inspection/named_table_files.h"
 #include "input/inspection/table_inventory.h"
+#include "input/inspection/truncated_csv.h"
 #include "input/inventory/blocked_paths.h"
 #include "input/io/file_operation.h"
 #include "input/io/input_path.h"
@@ -199,6 +200,7 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
     local_files = collect_local_files(storage, pool_, job_document, input, files, memory);
   if (column_order.empty()) column_order = std::move(local_files.column_order);
   check_no_duplicates(storage, files, input.reader_version, task_runner);
+  check_no_truncated_csv(files, input);
   try {
     return assemble_inventory(std::move(files), input, std::move(column_order));
   } catch (const Error& error) {
