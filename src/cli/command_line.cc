@@ -16,6 +16,7 @@
 #include <ranges>
 #include <span>
 
+#include "cli/files.h"
 #include "common/error.h"
 #include "common/release.h"
 
@@ -38,22 +39,6 @@ uint64_t parse_quantity(const std::string& name, const std::string& text, const 
                   fmt::join(units | std::views::keys | std::views::drop(1), ", "));
   }
   return static_cast<uint64_t>(quantity);
-}
-
-// Messages quote users' text as JSON, which leaves DEL and the C1 control characters unescaped.
-std::string escape_control_characters(std::string_view message) {
-  std::string text;
-  for (const char character : message) {
-    const auto byte = static_cast<uint8_t>(character);
-    const bool is_c1_control = byte >= 0x80 && byte < 0xA0 && text.ends_with('\xC2');
-    if (is_c1_control) text.pop_back();
-    if (is_c1_control || (character != '\n' && std::iscntrl(character, std::locale::classic()))) {
-      text += fmt::format("\\u{:04x}", byte);
-    } else {
-      text += character;
-    }
-  }
-  return text;
 }
 
 Units create_size_units() {
@@ -227,7 +212,7 @@ int run_command_line(int argument_count, const char* const* arguments, void (*ad
 }
 
 int report_error(const std::exception& exception) {
-  std::cerr << fmt::format("error: {}\n", escape_control_characters(exception.what()));
+  std::cerr << fmt::format("error: {}\n", escape_control_characters(exception.what(), /*kept_characters=*/"\n"));
   const auto* error = dynamic_cast<const Error*>(&exception);
   return get_exit_code(error != nullptr ? error->get_kind() : ErrorKind::kInternal);
 }

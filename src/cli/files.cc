@@ -3,6 +3,7 @@
 #include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#include <utf8proc.h>
 
 #include <array>
 #include <cerrno>
@@ -29,6 +30,12 @@ void write_descriptor(int descriptor, const fs::path& path, ByteView bytes) {
   const std::unique_ptr<FILE, int (*)(FILE*)> file(::fdopen(::dup(descriptor), "w"), std::fclose);
   if (!file || std::fwrite(bytes.data(), 1, bytes.size(), file.get()) != bytes.size() || std::fflush(file.get()) != 0)
     throw_internal("cannot write {}: {}", path.string(), std::strerror(errno));
+}
+
+// Includes the separators of lines and paragraphs, and the bidirectional embeddings, overrides and isolates.
+bool is_control_character(utf8proc_int32_t code_point) {
+  return utf8proc_category(code_point) == UTF8PROC_CATEGORY_CC || (code_point >= 0x2028 && code_point <= 0x202E) ||
+         (code_point >= 0x2066 && code_point <= 0x2069);
 }
 
 }  // namespace
@@ -94,7 +101,24 @@ void write_output(const fs::path& path, ByteView bytes) {
   replace_file(fs::weakly_canonical(fs::absolute(path)), bytes, options);
 }
 
-void print_line(std::string_view text) { write_output({}, fmt::format("{}\n", text)); }
+std::string escape_control_characters(std::string_view text, std::string_view kept_characters) {
+  std::string escaped;
+  while (!text.empty()) {
+    utf8proc_int32_t code_point = 0;
+    const auto* bytes = reinterpret_cast<const utf8proc_uint8_t*>(text.data());
+    const size_t size = std::max<utf8proc_ssize_t>(1, utf8proc_iterate(bytes, std::ssize(text), &code_point));
+    if (code_point >= 0 && is_control_character(code_point) &&
+        kept_characters.find(text.front()) == std::string_view::npos) {
+      escaped += fmt::format("\\u{:04x}", code_point);
+    } else {
+      escaped += text.substr(0, size);
+    }
+    text.remove_prefix(size);
+  }
+  return escaped;
+}
+
+void print_line(std::string_view text) { write_output({}, escape_control_characters(text, "\n\t") + '\n'); }
 
 void print_json(const nlohmann::json& document) { print_line(document.dump(2)); }
 

@@ -31,7 +31,10 @@ std::optional<int> find_descriptor(std::filesystem::path path);
 // Writes to standard output if `path` is empty. Replaces a regular file atomically and durably.
 void write_output(const std::filesystem::path& path, ByteView bytes);
 
-// Write to standard output, with a newline.
+// Replaces each character that could move a terminal's cursor or reorder its text with an escape that is valid in JSON.
+std::string escape_control_characters(std::string_view text, std::string_view kept_characters = {});
+
+// Write to standard output, with a newline. They escape all control characters except newlines and tabs.
 void print_line(std::string_view text);
 void print_json(const nlohmann::json& document);
 

@@ -14,7 +14,8 @@ namespace {
 constexpr const char* kEraseLine = "\r\033[K";
 
 void print_field(std::string_view name, const nlohmann::json& value) {
-  print_line(fmt::format("{:<19} {}", name, value.is_string() ? value.get<std::string>() : value.dump()));
+  print_line(fmt::format("{:<19} {}", name,
+                         escape_control_characters(value.is_string() ? value.get<std::string>() : value.dump())));
 }
 
 size_t get_terminal_width() {
@@ -85,7 +86,8 @@ void ProgressLine::show_status(const nlohmann::json& status) {
 bool ProgressLine::show_text(const std::string& text) {
   is_visible_ = isatty(STDERR_FILENO) != 0;
   if (is_visible_)
-    fmt::print(stderr, "{}{:.{}}", kEraseLine, text.substr(0, text.find('\n')), get_terminal_width() - 1);
+    fmt::print(stderr, "{}{:.{}}", kEraseLine, escape_control_characters(text.substr(0, text.find('\n'))),
+               get_terminal_width() - 1);
   return is_visible_;
 }
 
