@@ -348,6 +348,18 @@ def test_checks_of_policy_do_not_pass_for_token_that_sees_less(add_user, alice, 
     assert "another user's job" in process.stderr
     assert outcome["id"] not in process.stderr
 
+    policy["settings"]["tree"]["min_leaf_rows"] -= 1  # No result has these counts.
+    paths["edited"].write_text(json.dumps(policy))
+    neighboring_edges = re.findall(
+        r"\d\.\d+", alice.run_command("evaluate", paths["edited"], training_file, exit_code=2).stderr
+    )
+    process = other.run_command("evaluate", paths["edited"], training_file, exit_code=2)
+    assert "no edge of that manifest" in process.stderr
+    assert len(neighboring_edges) > 1 and not any(edge in process.stderr for edge in neighboring_edges)
+    process = other.run_command("export", paths["edited"], "--sql", "--table", "offers", exit_code=2)
+    assert "may not read its manifest" in process.stderr
+    assert "SELECT" in other.run_command("export", paths["new"], "--sql", "--table", "offers").stdout
+
 
 def test_token_exports_its_job_from_backup_without_owner_index(tmp_path):
     with Deployment(tmp_path) as deployment:

@@ -20,6 +20,7 @@ constexpr int kMaxListedJobCount = 10000;
 struct StoreEvidence {
   std::vector<PolicyEntry> entries;
   bool has_manifest = false;
+  bool has_hidden_manifest = false;  // The store has it, and the client may not read it.
 };
 
 HttpRequest create_policy_request(const Policy& policy, const std::string& digest) {
@@ -30,7 +31,8 @@ HttpRequest create_policy_request(const Policy& policy, const std::string& diges
 
 StoreEvidence fetch_store_evidence(ClusterClient& client, const Policy& policy, const std::string& digest) {
   const Json response = Json::parse(client.send_long_request(create_policy_request(policy, digest)));
-  StoreEvidence evidence{.has_manifest = response.at("has_manifest")};
+  StoreEvidence evidence{.has_manifest = response.at("has_manifest"),
+                         .has_hidden_manifest = response.value("has_hidden_manifest", false)};
   for (const Json& result : response.at("results"))
     evidence.entries.push_back({result.at("result_digest"), result.at("job_id")});
   return evidence;
@@ -81,9 +83,14 @@ bool is_deleted_path(const std::string& path) {
 void check_policy_against_store(ClusterClient& client, const Policy& policy) {
   const StoreEvidence evidence = fetch_store_evidence(client, policy, compute_sha256(encode_policy(policy)));
   check_policy_origin(policy, evidence.entries, [&] {
-    return evidence.has_manifest
-               ? std::make_shared<const Manifest>(decode_manifest(fetch_encoded_manifest(client, policy.manifest)))
-               : nullptr;
+    if (evidence.has_manifest)
+      check_policy_edges(policy, decode_manifest(fetch_encoded_manifest(client, policy.manifest)));
+    if (evidence.has_hidden_manifest && evidence.entries.empty()) {
+      throw_refused(
+          "cannot check the policy for edits: no job in the store computed it, and the token may not read its "
+          "manifest={}; import that manifest with this token",
+          policy.manifest);
+    }
   });
 }
 

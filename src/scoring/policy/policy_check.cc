@@ -173,11 +173,20 @@ void check_policy_edges(const Policy& policy, const Manifest& manifest) {
   }
 }
 
+void check_edges_of_hidden_manifest(const Policy& policy, const Manifest& manifest) {
+  try {
+    check_policy_edges(policy, manifest);
+  } catch (const Error&) {
+    throw_edited("manifest=" + policy.manifest,
+                 "a split or threshold is no edge of that manifest of another user's job");
+  }
+}
+
 void check_policy_origin(const Policy& policy, std::span<const PolicyEntry> entries,
-                         const std::function<std::shared_ptr<const Manifest>()>& find_manifest) {
+                         const std::function<void()>& check_edges) {
   const std::string digest = compute_sha256(encode_policy(policy));
   if (std::ranges::count(entries, digest, &PolicyEntry::digest) > 0) return;
-  if (const auto manifest = find_manifest()) check_policy_edges(policy, *manifest);
+  check_edges();
   if (entries.empty()) return;
   if (entries.front().job_id.empty()) {
     throw_edited("digest=" + digest,

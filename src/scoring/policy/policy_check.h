@@ -27,9 +27,12 @@ void check_policy_counts(const Policy& policy);
 // Checks that each threshold and category is an edge of `manifest`, which has the digest policy.manifest.
 void check_policy_edges(const Policy& policy, const Manifest& manifest);
 
+// The same, but an error names no edge, for a caller that may not read `manifest`.
+void check_edges_of_hidden_manifest(const Policy& policy, const Manifest& manifest);
+
 // Checks that `policy` is one of `entries`, which are those of a store with its counts digest, if there are any.
-// Otherwise checks its edges, unless `find_manifest` returns null because that store lacks the manifest.
+// Otherwise calls `check_edges`, which compares it with the manifest if that store has it.
 void check_policy_origin(const Policy& policy, std::span<const PolicyEntry> entries,
-                         const std::function<std::shared_ptr<const Manifest>()>& find_manifest);
+                         const std::function<void()>& check_edges);
 
 }  // namespace exactsplit

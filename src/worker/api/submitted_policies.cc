@@ -118,9 +118,8 @@ void run_shared_search(ApiContext& context, const PolicyQuery& query) {
   result.get();
 }
 
-bool has_manifest(ApiContext& context, const HttpRequest& request, const std::string& digest) {
-  return may_read_manifest(context, request, digest) &&
-         get_content_object_size(context.services.store, get_manifest_key(digest)).has_value();
+bool has_manifest(ApiContext& context, const std::string& digest) {
+  return is_digest(digest) && get_content_object_size(context.services.store, get_manifest_key(digest)).has_value();
 }
 
 std::vector<PolicyEntry> find_policy_entries(ApiContext& context, const PolicyQuery& query) {
@@ -209,8 +208,10 @@ HttpResponse get_policy_entries(ApiContext& context, const HttpRequest& request)
   nlohmann::json results = nlohmann::json::array();
   for (const PolicyEntry& entry : find_redacted_entries(context, request, query))
     results.push_back({{"result_digest", entry.digest}, {"job_id", entry.job_id}});
-  nlohmann::json response = {{"results", results},
-                             {"has_manifest", has_manifest(context, request, query.manifest_digest)}};
+  const bool is_stored = has_manifest(context, query.manifest_digest);
+  const bool is_readable = is_stored && may_read_manifest(context, request, query.manifest_digest);
+  nlohmann::json response = {
+      {"results", results}, {"has_manifest", is_readable}, {"has_hidden_manifest", is_stored && !is_readable}};
   if (const auto job = request.query.find("job"); job != request.query.end()) {
     if (!is_job_id(job->second) || !may_read_job(context, request, job->second))
       throw_refused("invalid query parameter job: expected the id of a job that the request may read");
@@ -229,7 +230,11 @@ void check_submitted_policies(ApiContext& context, const HttpRequest& request, c
     check_policy_counts(policy);
     const PolicyQuery query{compute_sha256(encode_policy(policy)), compute_counts_digest(policy), policy.manifest};
     check_policy_origin(policy, find_redacted_entries(context, request, query), [&] {
-      return has_manifest(context, request, policy.manifest) ? memory.load_manifest(policy.manifest) : nullptr;
+      if (!has_manifest(context, policy.manifest)) return;
+      const auto manifest = memory.load_manifest(policy.manifest);
+      if (!manifest) return;
+      if (may_read_manifest(context, request, policy.manifest)) return check_policy_edges(policy, *manifest);
+      check_edges_of_hidden_manifest(policy, *manifest);
     });
   }
 }
