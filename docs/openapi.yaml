@@ -478,6 +478,7 @@ components:
             required: [tokens]
             properties:
               tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+              unreadable_ids: {type: array, items: {type: string}, description: Absent if every token is intact}
     Document:
       description: A JSON document
       content:

@@ -34,6 +34,11 @@ void print_tokens(const TokenOptions& options, const nlohmann::json& response) {
                            token.value("state", ""), format_timestamp(token.value("expiry_time_ms", int64_t{0})),
                            token.at("input_prefixes").dump(), token.at("output_prefixes").dump()));
   }
+  if (response.contains("unreadable_ids")) {
+    fmt::println(stderr,
+                 "warning: the tokens {} are unreadable in the store; `token revoke NAME` ends those with that name",
+                 response.at("unreadable_ids").dump());
+  }
 }
 
 void create_token(const TokenOptions& options) {

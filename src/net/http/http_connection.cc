@@ -55,13 +55,16 @@ class Exchange {
     try {
       co_await read_header();
       find_route();
-      std::optional<HttpResponse> refusal;
-      if (!is_public_route() && !has_worker_credentials()) refusal = co_await authorize_client();
+      std::optional<HttpResponse> refusal = co_await authorize_client();
       if (!refusal) refusal = check_request();
+      if (!refusal) {
+        co_await read_body();
+        // The token may have been revoked, or have expired, while the client withheld the body.
+        if (*header_.body_size != 0 || header_.expects_continue) refusal = co_await authorize_client();
+      }
       if (refusal) {
         response_ = std::move(*refusal);
       } else {
-        co_await read_body();
         co_await run_handler();
       }
     } catch (const Error& error) {
@@ -112,6 +115,7 @@ class Exchange {
   }
 
   asio::awaitable<std::optional<HttpResponse>> authorize_client() {
+    if (is_public_route() || has_worker_credentials()) co_return std::nullopt;
     if (!is_secure() || !state_.authorizer) co_return create_unauthenticated_response();
     check_active_request_count();
     std::optional<HttpResponse> refusal;

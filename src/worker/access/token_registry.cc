@@ -18,6 +18,10 @@ constexpr std::chrono::milliseconds kMinListingInterval{100};
 constexpr std::chrono::seconds kListingWaitTimeout{2};
 const std::string kRevocationSuffix = ",revoked";
 
+std::string get_named_revocation(const std::string& digest, const std::string& name) {
+  return fmt::format("{}{},{}", digest, kRevocationSuffix, name);
+}
+
 // A defective token is invalid, and affects no other.
 std::optional<UserToken> read_token(Store& store, const std::string& key) {
   try {
@@ -38,9 +42,9 @@ TokenRegistry::TokenRegistry(Store& store, const std::string& cluster_id)
 std::shared_ptr<const UserToken> TokenRegistry::find_token(const std::string& secret) {
   const std::string digest = compute_sha256(secret);
   std::shared_ptr<const TokenTable> tokens = find_recent_tokens(Clock::now() - kMaxRevocationDelay);
-  if (!tokens || !tokens->contains(digest)) tokens = load_tokens();
-  const auto entry = tokens->find(digest);
-  return entry == tokens->end() ? nullptr : std::make_shared<const UserToken>(entry->second);
+  if (!tokens || !tokens->tokens_by_digest.contains(digest)) tokens = load_tokens();
+  const auto entry = tokens->tokens_by_digest.find(digest);
+  return entry == tokens->tokens_by_digest.end() ? nullptr : std::make_shared<const UserToken>(entry->second);
 }
 
 std::shared_ptr<const TokenTable> TokenRegistry::find_recent_tokens(Clock::time_point min_time) {
@@ -64,10 +68,12 @@ std::shared_ptr<const TokenTable> TokenRegistry::load_tokens(std::chrono::millis
   return tokens_ = std::move(tokens);
 }
 
-TokenTable TokenRegistry::read_tokens(const TokenTable& known_tokens) {
+TokenTable TokenRegistry::read_tokens(const TokenTable& known_table) {
+  const auto& known_tokens = known_table.tokens_by_digest;
   std::set<std::string> names;
   for (const StoreEntry& entry : store_.list(prefix_)) names.insert(entry.key.substr(prefix_.size()));
-  TokenTable tokens;
+  TokenTable table;
+  auto& tokens = table.tokens_by_digest;
   std::vector<std::string> new_digests;
   for (const std::string& name : names) {
     if (const auto entry = known_tokens.find(name); entry != known_tokens.end()) {
@@ -80,10 +86,17 @@ TokenTable TokenRegistry::read_tokens(const TokenTable& known_tokens) {
   IoTaskRunner().run_parallel(new_digests.size(), [&](size_t index) {
     std::optional<UserToken> token = read_token(store_, prefix_ + new_digests[index]);
     const std::scoped_lock lock(mutex);
-    if (token && token->digest == new_digests[index]) tokens.emplace(new_digests[index], std::move(*token));
+    if (token && token->digest == new_digests[index]) {
+      tokens.emplace(new_digests[index], std::move(*token));
+    } else {
+      table.unreadable_digests.push_back(new_digests[index]);
+    }
   });
-  for (auto& [digest, token] : tokens) token.is_revoked = names.contains(digest + kRevocationSuffix);
-  return tokens;
+  for (auto& [digest, token] : tokens) {
+    token.is_revoked =
+        names.contains(digest + kRevocationSuffix) || names.contains(get_named_revocation(digest, token.name));
+  }
+  return table;
 }
 
 void TokenRegistry::add_token(const UserToken& token) {
@@ -94,6 +107,11 @@ void TokenRegistry::add_token(const UserToken& token) {
 
 void TokenRegistry::revoke_token(const UserToken& token) {
   store_.put_if_absent(prefix_ + token.digest + kRevocationSuffix, "");
+  load_tokens();
+}
+
+void TokenRegistry::revoke_unreadable_token(const std::string& digest, const std::string& name) {
+  store_.put_if_absent(prefix_ + get_named_revocation(digest, name), "");
   load_tokens();
 }
 

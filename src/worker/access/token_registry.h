@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "worker/access/user_token.h"
 
@@ -12,8 +13,11 @@ namespace exactsplit {
 
 class Store;
 
-// All tokens of a cluster, by their digests.
-using TokenTable = std::map<std::string, UserToken>;
+// All tokens of a cluster.
+struct TokenTable {
+  std::map<std::string, UserToken> tokens_by_digest;
+  std::vector<std::string> unreadable_digests;  // A worker that read such a token earlier still accepts it.
+};
 
 // The tokens in the store. Both a token and its revocation are write-once objects, so one listing shows all changes.
 // Thread-safe. Methods throw kUnavailable if they need the store and cannot use it.
@@ -30,16 +34,18 @@ class TokenRegistry {
   // Returns the tokens as of at most `max_age` before the call. Lists the store at most ten times a second.
   std::shared_ptr<const TokenTable> load_tokens(std::chrono::milliseconds max_age = {});
 
-  // Both are durable, idempotent, and in effect on this worker when they return.
+  // These are durable, idempotent, and in effect on this worker when they return.
   void add_token(const UserToken& token);
   void revoke_token(const UserToken& token);
+  // Revokes the token with `digest` if it has `name`, which only the workers that can read it know.
+  void revoke_unreadable_token(const std::string& digest, const std::string& name);
 
  private:
   using Clock = std::chrono::steady_clock;
 
   // Returns null unless the last listing began at or after `min_time`.
   std::shared_ptr<const TokenTable> find_recent_tokens(Clock::time_point min_time);
-  TokenTable read_tokens(const TokenTable& known_tokens);
+  TokenTable read_tokens(const TokenTable& known_table);
 
   Store& store_;
   const std::string prefix_;

@@ -18,20 +18,6 @@ constexpr size_t kMaxNameSize = 64;
 constexpr size_t kMaxPrefixCount = 64;
 constexpr size_t kMaxPrefixSize = 1024;
 
-// A name is part of the store's keys.
-std::string parse_name(const JsonField& field) {
-  const std::string& name = field.get_string();
-  const auto is_alphanumeric = [](char character) { return std::isalnum(character, std::locale::classic()); };
-  const auto is_allowed = [&](char character) {
-    return is_alphanumeric(character) || std::string_view("._@-").find(character) != std::string_view::npos;
-  };
-  if (name.size() > kMaxNameSize || !is_alphanumeric(name.front()) || !std::ranges::all_of(name, is_allowed)) {
-    field.throw_unexpected(
-        fmt::format("up to {} letters, digits, '.', '_', '@' or '-', beginning with a letter or digit", kMaxNameSize));
-  }
-  return name;
-}
-
 std::vector<std::string> parse_prefixes(const JsonField& field, size_t min_count) {
   std::set<std::string> prefixes;
   for (const JsonField& element : field.list_elements(min_count, kMaxPrefixCount)) {
@@ -52,12 +38,25 @@ nlohmann::json describe_permissions(const UserToken& token) {
 
 }  // namespace
 
+std::string parse_token_name(const JsonField& field) {
+  const std::string& name = field.get_string();
+  const auto is_alphanumeric = [](char character) { return std::isalnum(character, std::locale::classic()); };
+  const auto is_allowed = [&](char character) {
+    return is_alphanumeric(character) || std::string_view("._@-").find(character) != std::string_view::npos;
+  };
+  if (name.size() > kMaxNameSize || !is_alphanumeric(name.front()) || !std::ranges::all_of(name, is_allowed)) {
+    field.throw_unexpected(
+        fmt::format("up to {} letters, digits, '.', '_', '@' or '-', beginning with a letter or digit", kMaxNameSize));
+  }
+  return name;
+}
+
 UserToken parse_user_token(std::string_view text) {
   const nlohmann::json document = parse_strict_json(text, "token");
   const JsonField root(document, "token");
   root.check_keys({"digest", "name", "role", "input_prefixes", "output_prefixes", "expiry_time_ms"});
   UserToken token{.digest = root.get_member("digest").get_string(),
-                  .name = parse_name(root.get_member("name")),
+                  .name = parse_token_name(root.get_member("name")),
                   .role = static_cast<UserRole>(root.get_member("role").get_name_index(kRoleNames)),
                   .input_prefixes = parse_prefixes(root.get_member("input_prefixes"), 1),
                   .output_prefixes = parse_prefixes(root.get_member("output_prefixes"), 0),

@@ -9,6 +9,8 @@
 
 namespace exactsplit {
 
+class JsonField;
+
 // Each role may use the routes of those before it.
 enum class UserRole { kReader, kAnalyst, kAdmin };
 
@@ -25,9 +27,13 @@ struct UserToken {
 
   bool operator==(const UserToken&) const = default;
 
-  [[nodiscard]] std::string get_id() const { return digest.substr(0, 16); }
+  static std::string get_id(const std::string& digest) { return digest.substr(0, 16); }
+  [[nodiscard]] std::string get_id() const { return get_id(digest); }
   [[nodiscard]] Owner get_owner() const { return {name, input_prefixes}; }
 };
+
+// Throws kRefused unless `field` can be part of the store's keys.
+std::string parse_token_name(const JsonField& field);
 
 // Parses the body of POST /v1/tokens, which is also the stored form. Throws kRefused.
 UserToken parse_user_token(std::string_view text);

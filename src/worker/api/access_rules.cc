@@ -269,7 +269,7 @@ std::set<Owner> list_readable_owners(ApiContext& context, const HttpRequest& req
   const auto tokens = context.token_registry.load_tokens(
       token.role == UserRole::kAnalyst ? TokenRegistry::kMaxRevocationDelay : std::chrono::seconds(0));
   std::set<Owner> owners;
-  for (const auto& [digest, other] : *tokens) {
+  for (const auto& [digest, other] : tokens->tokens_by_digest) {
     if (covers_owner(token, other.get_owner())) owners.insert(other.get_owner());
   }
   return owners;

@@ -14,11 +14,13 @@ namespace {
 constexpr IntegerParameter kEntryLimitParameter{"limit", 1000, 1, 1000};
 constexpr uint64_t kMaxTokenRequestBytes = uint64_t{256} << 10;
 
-HttpResponse describe_tokens(std::vector<UserToken> tokens) {
+HttpResponse describe_tokens(std::vector<UserToken> tokens, const std::vector<std::string>& unreadable_digests) {
   std::ranges::sort(tokens, {}, [](const UserToken& token) { return std::tie(token.name, token.expiry_time_ms); });
   nlohmann::json rows = nlohmann::json::array();
   for (const UserToken& token : tokens) rows.push_back(describe_user_token(token));
-  return create_json_response({{"tokens", rows}});
+  nlohmann::json document{{"tokens", rows}};
+  for (const std::string& digest : unreadable_digests) document["unreadable_ids"].push_back(UserToken::get_id(digest));
+  return create_json_response(document);
 }
 
 HttpResponse create_token(ApiContext& context, const HttpRequest& request) {
@@ -34,22 +36,27 @@ HttpResponse create_token(ApiContext& context, const HttpRequest& request) {
 HttpResponse list_tokens(ApiContext& context, const HttpRequest& /*request*/) {
   const std::shared_ptr<const TokenTable> table = context.token_registry.load_tokens();
   std::vector<UserToken> tokens;
-  for (const auto& [digest, token] : *table) tokens.push_back(token);
-  return describe_tokens(std::move(tokens));
+  for (const auto& [digest, token] : table->tokens_by_digest) tokens.push_back(token);
+  return describe_tokens(std::move(tokens), table->unreadable_digests);
 }
 
 HttpResponse revoke_tokens(ApiContext& context, const HttpRequest& request) {
   const nlohmann::json document = parse_strict_json(request.body, "request");
   const JsonField root(document, "request");
   root.check_keys({"name", "id"});
-  const std::string name = root.get_member("name").get_string();
+  const std::string name = parse_token_name(root.get_member("name"));
   const std::optional<JsonField> id = root.find_member("id");
+  const auto has_requested_id = [&](const std::string& digest) {
+    return !id || id->get_string() == UserToken::get_id(digest);
+  };
   const std::shared_ptr<const TokenTable> table = context.token_registry.load_tokens();
   std::vector<UserToken> tokens;
-  for (const auto& [digest, token] : *table) {
-    if (token.name == name && (!id || id->get_string() == token.get_id())) tokens.push_back(token);
+  for (const auto& [digest, token] : table->tokens_by_digest) {
+    if (token.name == name && has_requested_id(digest)) tokens.push_back(token);
   }
-  if (tokens.empty()) {
+  std::vector<std::string> unreadable_digests;
+  std::ranges::copy_if(table->unreadable_digests, std::back_inserter(unreadable_digests), has_requested_id);
+  if (tokens.empty() && unreadable_digests.empty()) {
     throw_refused("cannot revoke: no token has name={}{}", quote_text(name),
                   id ? " and id=" + quote_text(id->get_string()) : "");
   }
@@ -60,7 +67,12 @@ HttpResponse revoke_tokens(ApiContext& context, const HttpRequest& request) {
     }
     context.token_registry.revoke_token(token);  // An earlier request may have ended before it was durable.
   }
-  return describe_tokens(std::move(tokens));
+  for (const std::string& digest : unreadable_digests) {
+    put_audit_entry(context.services.store, "token_revocation", get_request_owner(request).name,
+                    {{"token", {{"id", UserToken::get_id(digest)}, {"name", name}, {"state", "unreadable"}}}});
+    context.token_registry.revoke_unreadable_token(digest, name);
+  }
+  return describe_tokens(std::move(tokens), unreadable_digests);
 }
 
 HttpResponse get_audit_log(ApiContext& context, const HttpRequest& request) {
