@@ -53,3 +53,7 @@ so the sequence is repeated in reverse, and again after a restart.
 The first bug needs three keys at once: `"*"`, a filter and `constraints`. Pairs of keys on a plain job would miss it. So the base job already uses each rule that depends
 on another key: `"*"`, a filter on a column that is no feature, an invalid cell in filtered rows, pruned partitions, an ambiguous directory, an optional column and a padded CSV name.
 Neighbors cite one manifest, because freezing reads every column and so hides what blocks would skip.
+
+On release 0.6.0, its CSV case alone shows all three bugs, and also evaluations with other results. With the fix, the 111 variations of that time and 1,800 of their 6,105 pairs
+gave no other policy, fingerprint or state. One pair with two errors named the other error on a warm worker, so the test allows that for pairs. Each run takes 200 pairs,
+and `EXACTSPLIT_SEED_COUNT` takes more.

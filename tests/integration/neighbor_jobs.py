@@ -19,6 +19,7 @@ CUTOFF = {"name": "mail", "score": "score", "select": "above", "objective": "vol
 UPLIFT_CUTOFF = CUTOFF | {"objective": "uplift", "min_z_score": 1}
 SHARE_LIMIT = {"treatments": ["a"], "max_share": "0.2"}
 OUTCOME = {"label": None, "outcome": {"column": "profit", "resolution": 1}}
+PROPENSITY = {"treatment": {"column": "second_offer", "propensity_column": "propensity"}}
 # Runner replaces these by values that only a cluster or the input can supply.
 NEW_DIGEST = "0" * 64
 ROW_COUNT = -1
@@ -36,6 +37,9 @@ def create_rows(row_count, random):
     prices = random.choice(["1.500", "2.250", "7"], row_count)
     effects = (offers == "a") * (0.3 * (x > 0) + 0.2 * (z < 0)) + (offers == "b") * 0.3 * (channels == "café")
     labels = random.random(row_count) < 0.15 + effects + 0.2 * (prices == "7") * (offers != "control")
+    scores = draw_integers(3000)
+    probabilities = np.where(scores[:, None] > 1500, [0.7, 0.15, 0.15], [0.2, 0.4, 0.4])
+    second_indices = (random.random((row_count, 1)) > probabilities.cumsum(1)[:, :-1]).sum(1)
     return pa.table(
         {
             "x": x,
@@ -46,17 +50,17 @@ def create_rows(row_count, random):
             "dirty": np.where(risk >= 90, "bad", random.integers(4, size=row_count).astype(str)),
             "extra": random.integers(3, size=row_count),
             "risk": risk,
-            "score": draw_integers(30),
+            "score": scores,
             "holdout": random.integers(10, size=row_count),
             "region": random.choice(["north", "south", "-999"], row_count),
             "customer": random.integers(2 * row_count, size=row_count),
             "offer": offers,
-            "second_offer": random.choice(OFFERS, row_count),
+            "second_offer": np.array(OFFERS)[second_indices],
             "accepted": labels.astype(int),
             "defaulted": (random.random(row_count) < 0.2).astype(int),
             "profit": labels * random.integers(1, 200, row_count),
             "weight": random.integers(1, 4, row_count),
-            "propensity": random.choice(["0.33", "0.34"], row_count),
+            "propensity": probabilities[np.arange(row_count), second_indices].astype(str),
         }
     )
 
@@ -163,6 +167,11 @@ VARIATIONS = {
     "label.positive": [[{"label": {"positive": 2}}]],
     "outcome.column": [[OUTCOME], [OUTCOME, {"outcome": {"column": "defaulted"}}]],
     "outcome.resolution": [[OUTCOME, {"outcome": {"resolution": 10}}]],
+    "treatment.propensity_column": [
+        [PROPENSITY],
+        [PROPENSITY, {"weight_column": "weight"}],
+        [PROPENSITY, {"weight_column": "weight", "cutoffs": [UPLIFT_CUTOFF | {"max_selected_fraction": 1}]}],
+    ],
     "features": [
         [{"features": add_names("risk")}],
         [{"features": add_names("day")}],
@@ -232,7 +241,6 @@ VARIATIONS = {
             "check_columns": [["risk"], ["region", "customer"], ["profit"]],
             "after_columns": [["profit"]],
             "subject_column": ["customer"],
-            "propensity_column": ["propensity"],
         },
     ),
     **vary_members("treatment", {"costs": [{"a": 20}]}, OUTCOME),

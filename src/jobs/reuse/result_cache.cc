@@ -31,16 +31,23 @@ CacheKey get_batch_key(uint64_t batch_number, bool is_shared) {
   return {fmt::format("results/{}", batch_number), is_shared ? CacheScope::kWorker : CacheScope::kJob};
 }
 
+// Generations only grow, so their sum changes whenever this worker distrusts what it has read.
+uint64_t get_generation_sum(const JobContext& context) {
+  const auto compute_sum = [&] {
+    uint64_t sum = 0;
+    for (const InputFile& file : context.dataset->get_inventory().files) sum += get_cache_generation(file.uri);
+    return SizedObject<const uint64_t>{std::make_shared<const uint64_t>(sum), sizeof(sum)};
+  };
+  return *context.cache->find_or_create_object<const uint64_t>({"generation_sum", CacheScope::kJob}, compute_sum);
+}
+
+// The contexts of one job share its cache, but may count other rows or sums. So this is never cached.
 std::string compute_rows_digest(const JobContext& context, uint64_t private_checksum) {
-  const Dataset& dataset = *context.dataset;
   ByteWriter writer;
   writer.write_fixed(private_checksum);
   writer.write_string(context.job->counting_digest);
   writer.write_string(compute_row_class_digest(context));
-  // Generations only grow, so their sum changes whenever this worker distrusts what it has read.
-  uint64_t generation_sum = 0;
-  for (const InputFile& file : dataset.get_inventory().files) generation_sum += get_cache_generation(file.uri);
-  writer.write_varint(generation_sum);
+  writer.write_varint(get_generation_sum(context));
   return compute_sha256(writer.take_bytes());
 }
 
@@ -122,18 +129,12 @@ ResultCache::ResultCache(const JobContext& context)
     : context_(context),
       is_shared_(parse_histogram_reuse(context.parameters)),
       job_checksum_(compute_checksum(context.job_id, context.record_checksum)),
-      rows_digest_(context.cache->find_or_create_object<const std::string>(
-          {"result_rows", CacheScope::kJob},
-          [&] {
-            const auto digest =
-                std::make_shared<const std::string>(compute_rows_digest(context, is_shared_ ? 0 : job_checksum_));
-            return SizedObject<const std::string>{digest, digest->size()};
-          })),
+      rows_digest_(compute_rows_digest(context, is_shared_ ? 0 : job_checksum_)),
       index_(context.cache->find_or_create_object<Index>(
           {"result_index"}, [] { return SizedObject<Index>{std::make_shared<Index>(), sizeof(Index)}; })) {}
 
 ResultDigest ResultCache::compute_group_digest(ByteView description) const {
-  return compute_result_digest(*rows_digest_ + Bytes(description));
+  return compute_result_digest(rows_digest_ + Bytes(description));
 }
 
 ResultDigest ResultCache::compute_column_digest(const ManifestColumn& column) const {

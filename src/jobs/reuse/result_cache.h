@@ -73,7 +73,7 @@ class ResultCache {
   const JobContext& context_;
   bool is_shared_;
   uint64_t job_checksum_;
-  std::shared_ptr<const std::string> rows_digest_;
+  std::string rows_digest_;
   std::shared_ptr<Index> index_;
 };
 

@@ -56,6 +56,17 @@ TEST_F(ResultCacheTest, ForgetsACorruptResult) {
   EXPECT_FALSE(results_.contains_group(key.group, ResultOrigin::kAnyJob));
 }
 
+TEST_F(ResultCacheTest, SeparatesTheContextsOfOneJobThatCountOtherRowsOrSums) {
+  std::array<Job, 2> jobs{*job_.context.job, *job_.context.job};
+  jobs[0].counting_digest += "other";
+  jobs[1].settings.filter.push_back({.column = "risk_score"});
+  for (const Job& job : jobs) {
+    JobContext context = job_.context;
+    context.job = std::make_shared<Job>(job);
+    EXPECT_NE(ResultCache(context).compute_group_digest("a"), results_.compute_group_digest("a"));
+  }
+}
+
 TEST_F(ResultCacheTest, ReportsGroupOfOtherJobsOnlyAfterOneHasInsertedIntoIt) {
   const ResultKey key = insert_result(results_, "a");
   const TestJob other_job(cache_, "c");
