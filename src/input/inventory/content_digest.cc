@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <climits>
 #include <fstream>
 #include <sstream>
@@ -15,6 +16,7 @@
 #include "input/inventory/block_checksums.h"
 #include "input/inventory/record_directory.h"
 #include "input/io/file_memo.h"
+#include "input/io/file_operation.h"
 #include "input/io/sequential_read.h"
 #include "input/paths/file_uri.h"
 
@@ -65,6 +67,7 @@ std::string load_or_hash_content(const FileReader& reader, const std::filesystem
   }
   reader.run_with_version_check([&] { digest = hash_content(reader); });
   try {
+    const FileOperationScope scope(reader.get_uri());
     if (try_sync_file(path)) replace_file(record_path, encode_record(digest), {.is_durable = false});
   } catch (const Error&) {
     return digest;  // A full disk costs only time.
@@ -178,6 +181,13 @@ bool has_pinned_content(const std::string& pinned_version, const std::string& ur
   return digest && digest == load_content_digest(uri, status, storage, counters);
 }
 
+std::string find_pinned_digest(const std::string& pinned_version, const std::string& uri, const FileStatus& status,
+                               const InputStorage& storage, const std::shared_ptr<ReadCounters>& counters) {
+  if (is_content_digest(pinned_version)) return pinned_version;
+  if (std::optional<std::string> digest = find_recorded_digest(uri, pinned_version)) return *std::move(digest);
+  return load_content_digest(uri, status, storage, counters);
+}
+
 std::string format_holder_suffix(const InputStorage& storage) {
   static const std::string machine_name = read_machine_name();
   return fmt::format(
@@ -205,9 +215,22 @@ bool is_changed_copy(const std::string& pinned_version, const std::string& uri, 
 bool try_sync_file(const std::filesystem::path& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
   if (descriptor < 0) return false;
-  const bool is_synced = ::fsync(descriptor) == 0;
+  const bool is_synced = try_sync_descriptor(descriptor);
   ::close(descriptor);
   return is_synced;
+}
+
+bool try_sync_descriptor(int descriptor) {
+  constexpr off_t kPartBytes = off_t{32} << 20;
+  constexpr unsigned kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  struct stat status{};
+  if (::fstat(descriptor, &status) != 0) return false;
+  for (off_t offset = 0; offset + kPartBytes < status.st_size; offset += kPartBytes) {
+    // A write error is reported once, so fsync would not repeat it.
+    if (::sync_file_range(descriptor, offset, kPartBytes, kFlags) != 0 && errno != ENOSYS) return false;
+    FileOperationScope::record_progress();
+  }
+  return ::fsync(descriptor) == 0;
 }
 
 }  // namespace exactsplit

@@ -58,6 +58,11 @@ std::string compute_comparable_version(const std::string& pinned_version, const 
 bool has_pinned_content(const std::string& pinned_version, const std::string& uri, const FileStatus& status,
                         const InputStorage& storage, const std::shared_ptr<ReadCounters>& counters = nullptr);
 
+// Returns the content digest of that file, which must be known to be the pinned one: the pinned or recorded digest, or
+// else compute_content_digest.
+std::string find_pinned_digest(const std::string& pinned_version, const std::string& uri, const FileStatus& status,
+                               const InputStorage& storage, const std::shared_ptr<ReadCounters>& counters);
+
 // Returns a suffix for a pinned copy version that names this machine and `storage.data_directory`. Comparisons ignore
 // it, so a disk may move to another machine.
 std::string format_holder_suffix(const InputStorage& storage);
@@ -77,5 +82,8 @@ inline bool is_content_digest(std::string_view version) { return version.starts_
 // Returns whether the file's content is now durable. After a power loss, a file that was not synced may have the same
 // status and other content.
 bool try_sync_file(const std::filesystem::path& path);
+// The same for an open file. It writes a large one in parts, each of which is progress of the FileOperationScope. Sets
+// errno if it fails.
+bool try_sync_descriptor(int descriptor);
 
 }  // namespace exactsplit

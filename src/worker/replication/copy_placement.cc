@@ -36,8 +36,10 @@ class CopyPlacer {
         max_preferred_bytes_(set_size < directories.size() ? static_cast<uint64_t>(kMaxSetImbalance * mean_bytes) : 0),
         total_bytes_(directories.size()),
         shared_bytes_(directories.size()) {
-    for (const PlacementDirectory& directory : directories)
-      free_bytes_by_volume_[directory.volume_index] = directory.free_bytes;
+    for (const PlacementDirectory& directory : directories) {
+      for (const auto& [file_index, volume] : directory.volumes)
+        free_bytes_by_volume_[volume.index] = volume.free_bytes;
+    }
   }
 
   // Appends `directory_index` to the holders of `file`.
@@ -51,7 +53,7 @@ class CopyPlacer {
     file.holder_indices.push_back(directory_index);
   }
 
-  std::optional<size_t> place_copy(PlacementFile& file) {
+  std::optional<size_t> place_copy(size_t file_index, PlacementFile& file) {
     std::vector<uint64_t> costs = total_bytes_;
     for (const size_t holder_index : file.holder_indices) {
       for (const auto& [index, size_bytes] : shared_bytes_[holder_index])
@@ -70,20 +72,20 @@ class CopyPlacer {
           total_bytes_[index] < max_preferred_bytes_ && std::ranges::any_of(file.holder_indices, is_in_same_set);
       const std::tuple rank(std::ranges::count_if(file.holder_indices, is_on_same_machine), !is_preferred,
                             costs[index]);
-      if ((target_index && rank >= least_rank) || !can_receive_file(index, file)) continue;
+      if ((target_index && rank >= least_rank) || !can_receive_file(index, file_index, file)) continue;
       target_index = index;
       least_rank = rank;
     }
     if (!target_index) return std::nullopt;
-    free_bytes_by_volume_[directories_[*target_index].volume_index] -= file.size_bytes;
+    free_bytes_by_volume_[directories_[*target_index].get_volume(file_index).index] -= file.size_bytes;
     add_holder(file, *target_index);
     return target_index;
   }
 
  private:
-  [[nodiscard]] bool can_receive_file(size_t index, const PlacementFile& file) const {
+  [[nodiscard]] bool can_receive_file(size_t index, size_t file_index, const PlacementFile& file) const {
     return directories_[index].is_writable &&
-           free_bytes_by_volume_.at(directories_[index].volume_index) >= file.size_bytes &&
+           free_bytes_by_volume_.at(directories_[index].get_volume(file_index).index) >= file.size_bytes &&
            std::ranges::count(file.holder_indices, index) == 0 && std::ranges::count(file.occupied_indices, index) == 0;
   }
 
@@ -123,7 +125,7 @@ std::vector<std::vector<size_t>> place_copies(const std::vector<PlacementDirecto
   std::vector<std::vector<size_t>> targets(files.size());
   for (const size_t index : file_indices) {
     while (placed_files[index].holder_indices.size() < copy_count) {
-      const std::optional<size_t> target_index = placer.place_copy(placed_files[index]);
+      const std::optional<size_t> target_index = placer.place_copy(index, placed_files[index]);
       if (!target_index) break;
       targets[index].push_back(*target_index);
     }

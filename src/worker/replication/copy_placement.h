@@ -2,16 +2,27 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 namespace exactsplit {
 
-// One data directory. Directories with equal indices share a machine or a file system.
+// Equal indices mean one file system.
+struct PlacementVolume {
+  size_t index = 0;
+  uint64_t free_bytes = 0;
+};
+
+// One data directory. Directories with equal indices share a machine.
 struct PlacementDirectory {
   size_t machine_index = 0;
-  size_t volume_index = 0;
-  uint64_t free_bytes = 0;  // Of the volume.
+  // By the first of the consecutive files that each would receive. Has the key 0.
+  std::map<size_t, PlacementVolume> volumes;
   bool is_writable = true;
+
+  [[nodiscard]] const PlacementVolume& get_volume(size_t file_index) const {
+    return std::prev(volumes.upper_bound(file_index))->second;
+  }
 };
 
 // The indices are those of directories.

@@ -8,16 +8,19 @@
 #include <fstream>
 #include <mutex>
 #include <set>
+#include <span>
 
 #include "common/canonical_json.h"
 #include "common/io_task_runner.h"
 #include "input/inventory/content_digest.h"
 #include "input/io/file_operation.h"
+#include "input/io/read_statistics.h"
 #include "input/io/sequential_read.h"
 #include "input/paths/file_uri.h"
 #include "model/json_field.h"
 #include "worker/replication/pending_file.h"
 #include "worker/replication/replication_requests.h"
+#include "worker/runtime/log.h"
 
 namespace exactsplit {
 namespace {
@@ -26,8 +29,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kDownloadRoute = "/internal/local-file";
 constexpr size_t kThreadCount = 4;
-// The buffers of one hash, download or upload.
-constexpr uint64_t kStreamBytes = 4 * kSequentialPartBytes;
 
 DirectoryDescription describe_directory(const InputStorage& storage) {
   if (storage.data_directory.empty()) return {.error = "it has no --data-directory"};
@@ -44,34 +45,72 @@ DirectoryDescription describe_directory(const InputStorage& storage) {
   }
   description.device = status.st_dev;
   description.inode = status.st_ino;
-  std::error_code error;
-  description.free_bytes = fs::space(storage.data_directory, error).available;
   return description;
 }
 
-// Returns an empty digest unless this worker can read the pinned file.
-SurveyedPath survey_path(const PinnedVersion& file, const InputStorage& storage) {
+// Returns an empty digest unless this worker can read the pinned file. A disk may corrupt a file without changing its
+// status, so a digest that was computed before the replication proves nothing.
+SurveyedPath survey_path(const PinnedVersion& file, std::span<const std::string> verified_statuses,
+                         const InputStorage& storage) {
   try {
     const FileStatus status = fetch_file_status(file.uri, storage);
-    if (status.size_bytes != file.size_bytes || !has_pinned_content(file.version, file.uri, status, storage)) return {};
+    if (std::ranges::count(verified_statuses, status.version) > 0 && is_content_digest(file.version))
+      return {.digest = file.version, .status = status.version};
+    const auto counters = std::make_shared<ReadCounters>();
+    // The comparison with a copy version reads only a sample.
+    const auto digest_counters = is_content_digest(file.version) ? counters : nullptr;
+    if (status.size_bytes != file.size_bytes ||
+        !has_pinned_content(file.version, file.uri, status, storage, digest_counters))
+      return {.mismatch = fmt::format("its copy is not the pinned version {}", file.version)};
+    const std::string pinned_digest = find_pinned_digest(file.version, file.uri, status, storage, counters);
+    if (const bool is_just_hashed = counters->byte_count != 0; !is_just_hashed) {
+      const std::unique_ptr<FileReader> reader = open_file(file.uri, status, storage);
+      std::string digest;
+      reader->run_with_version_check([&] { digest = hash_content(*reader); });
+      if (digest != pinned_digest) {
+        log_warning({}, "the copy of {} is corrupt, and should be deleted", quote_text(file.uri));
+        return {.mismatch = fmt::format("its copy has {}, expected {}", digest, pinned_digest)};
+      }
+    }
+    const FileOperationScope scope(file.uri);
     if (!try_sync_file(resolve_file_path(file.uri, storage.data_directory))) return {};
-    return {.digest = compute_content_digest(file.uri, status, storage), .status = status.version};
+    return {.digest = pinned_digest, .status = status.version};
   } catch (const Error&) {
     return {};
   }
 }
 
+// A volume that cannot be measured has no free bytes.
+SurveyedVolume survey_volume(size_t file_index, const std::string& uri, const fs::path& directory) {
+  const FileOperationScope scope(uri);
+  std::error_code error;
+  const fs::space_info space = fs::space(directory, error);
+  struct stat status{};
+  if (error || ::stat(directory.c_str(), &status) != 0) return {file_index};
+  return {file_index, status.st_dev, space.available};
+}
+
 Survey survey_files(const SurveyRequest& request, const InputStorage& storage, FileListMemory& memory) {
-  memory.reserve_bytes(kStreamBytes);
+  memory.reserve_bytes(kReplicationStreamBytes);
   Survey survey{.directory = describe_directory(storage)};
   if (survey.directory.inode == 0) return survey;
-  std::mutex mutex;
-  IoTaskRunner(kThreadCount, kStreamBytes).run_parallel(request.files.size(), [&](size_t index) {
-    if (is_path_free(request.files[index].uri, storage.data_directory)) return;
-    SurveyedPath path = survey_path(request.files[index], storage);
-    path.file_index = index;
-    const std::scoped_lock lock(mutex);
-    survey.paths.push_back(std::move(path));
+  std::vector<size_t> occupied_indices;
+  fs::path previous_directory;
+  for (size_t index = 0; index < request.files.size(); ++index) {
+    const std::string& uri = request.files[index].uri;
+    const std::optional<fs::path> directory = find_receiving_directory(uri, storage.data_directory);
+    if (!directory) {
+      occupied_indices.push_back(index);
+    } else if (std::exchange(previous_directory, *directory) != *directory) {
+      const SurveyedVolume volume = survey_volume(index, uri, *directory);
+      if (survey.volumes.empty() || survey.volumes.back().device != volume.device) survey.volumes.push_back(volume);
+    }
+  }
+  survey.paths.resize(occupied_indices.size());
+  IoTaskRunner(kThreadCount, kReplicationStreamBytes).run_parallel(occupied_indices.size(), [&](size_t position) {
+    const size_t index = occupied_indices[position];
+    survey.paths[position] = survey_path(request.files[index], request.verified_statuses.at(index), storage);
+    survey.paths[position].file_index = index;
   });
   return survey;
 }
@@ -107,11 +146,11 @@ TransferResult copy_file(const Transfer& transfer, const PeerClient& peer_client
 
 std::vector<TransferResult> copy_files(const CopyRequest& request, const PeerClient& peer_client,
                                        const InputStorage& storage, FileListMemory& memory) {
-  memory.reserve_bytes(kStreamBytes);
+  memory.reserve_bytes(kReplicationStreamBytes);
   std::vector<TransferResult> results(request.transfers.size());
   std::mutex mutex;
   std::set<std::string> failed_addresses;  // Each further attempt could take a timeout.
-  IoTaskRunner(kThreadCount, kStreamBytes).run_parallel(results.size(), [&](size_t index) {
+  IoTaskRunner(kThreadCount, kReplicationStreamBytes).run_parallel(results.size(), [&](size_t index) {
     const Transfer& transfer = request.transfers[index];
     if (const std::scoped_lock lock(mutex); failed_addresses.contains(transfer.source_address)) return;
     results[index] = copy_file(transfer, peer_client, storage);
@@ -127,7 +166,7 @@ HttpResponse upload_file(const HttpRequest& request, const InputStorage& storage
   const std::string uri = body.at("uri");
   if (!is_local_uri(uri)) throw_refused("cannot send {}: expected a local:// URI", quote_text(uri));
   const std::shared_ptr<FileListMemory> memory(new FileListMemory(create_memory()));
-  memory->run_attempts(kHttpMemoryTimeout, [&] { memory->reserve_bytes(kStreamBytes); });
+  memory->run_attempts(kHttpMemoryTimeout, [&] { memory->reserve_bytes(kReplicationStreamBytes); });
   const std::shared_ptr<const FileReader> reader = open_file(uri, {body.at("status"), body.at("size_bytes")}, storage);
   reader->run_with_version_check([] {});
   const auto read_chunk = [reader, memory, offset = uint64_t{0}]() mutable -> std::optional<Bytes> {

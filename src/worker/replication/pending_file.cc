@@ -12,6 +12,7 @@
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "input/inventory/content_digest.h"
 #include "input/io/file_operation.h"
 #include "input/paths/file_uri.h"
 
@@ -33,15 +34,17 @@ std::vector<std::string> split_local_uri(const std::string& uri) {
 
 }  // namespace
 
-bool is_path_free(const std::string& uri, const fs::path& data_directory) {
+std::optional<fs::path> find_receiving_directory(const std::string& uri, const fs::path& data_directory) {
   const FileOperationScope scope(uri);
   fs::path path = data_directory;
   for (const std::string& name : split_local_uri(uri)) {
     std::error_code error;
-    const fs::file_type type = fs::symlink_status(path /= name, error).type();
-    if (type != fs::file_type::directory) return type == fs::file_type::not_found;
+    const fs::file_type type = fs::symlink_status(path / name, error).type();
+    if (type == fs::file_type::not_found) return path;
+    if (type != fs::file_type::directory) break;
+    path /= name;
   }
-  return false;
+  return std::nullopt;
 }
 
 PendingFile::PendingFile(std::string uri, const fs::path& data_directory)
@@ -90,13 +93,12 @@ void PendingFile::append_bytes(ByteView bytes) {
 }
 
 void PendingFile::publish_file() {
+  const FileOperationScope scope(uri_);
   // Equal statuses count as one copy, and cloned machines could give theirs equal inodes within one clock tick.
   std::array<timespec, 2> times{};
   for (timespec& time : times) ::clock_gettime(CLOCK_REALTIME, &time);
   check_result(::futimens(*file_, times.data()), "set the time of");
-  // This has no FileOperationScope, because it may take long for a large file.
-  check_result(::fsync(*file_), "sync");
-  const FileOperationScope scope(uri_);
+  check_result(try_sync_descriptor(*file_) ? 0 : -1, "sync");
   enter_directories(/*creates_directories=*/true);
   const std::string source = fmt::format("/proc/self/fd/{}", *file_);
   if (::linkat(AT_FDCWD, source.c_str(), *directory_, names_.back().c_str(), AT_SYMLINK_FOLLOW) != 0 && errno != EEXIST)

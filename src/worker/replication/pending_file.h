@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,9 +11,10 @@
 
 namespace exactsplit {
 
-// Returns whether the local:// `uri` is absent, and each of its existing ancestors below `data_directory` is a
-// directory and no symbolic link.
-bool is_path_free(const std::string& uri, const std::filesystem::path& data_directory);
+// Returns the deepest existing ancestor of the local:// `uri`, whose volume would receive its PendingFile. Returns
+// nothing unless `uri` is absent, and each ancestor below `data_directory` is a directory and no symbolic link.
+std::optional<std::filesystem::path> find_receiving_directory(const std::string& uri,
+                                                              const std::filesystem::path& data_directory);
 
 // A new local:// file. It has no name and no new ancestors until it is published, so a crash leaves nothing. Follows no
 // symbolic link below the data directory. Methods throw kUnavailable with the system's error. Not thread-safe.

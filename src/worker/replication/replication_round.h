@@ -32,15 +32,19 @@ struct ReplicationState {
 // One survey of the workers, and one attempt to create the missing copies. Call the methods in order.
 class ReplicationRound {
  public:
-  // The arguments must outlive the object. `files` are the local:// files of a new inventory.
-  ReplicationRound(const InspectionPool& pool, const std::vector<PinnedVersion>& files, ReplicationState& state);
+  // The arguments must outlive the object. `files` are the local:// files of an inventory. `holder_statuses` has for
+  // each the statuses of the intact copies that the previous round has found, and receives those of this round.
+  ReplicationRound(const InspectionPool& pool, std::vector<PinnedVersion>& files,
+                   std::vector<std::vector<std::string>>& holder_statuses, ReplicationState& state);
 
-  // Returns the number of missing copies. Throws kRefused if the workers cannot hold `copy_count` of each file, and
-  // kUnavailable if a file has no reachable holder.
+  // Finds the intact copies, and replaces the version of each file that has one by its content digest. Returns false if
+  // that digest may identify further copies, so that a new round must begin.
+  bool survey_workers();
+
+  // Returns the number of copies to create, which is 0 only if each file has `copy_count`. Throws kRefused if the
+  // workers cannot hold them, or if the only missing ones are of files whose copies all differ from the pinned content.
+  // Throws kUnavailable instead if a worker has not answered, and if a file has no reachable copy.
   size_t plan_copies(size_t copy_count, uint32_t reduction_radix);
-
-  // Returns the content digest of each file.
-  [[nodiscard]] const std::vector<std::string>& get_digests() const { return digests_; }
 
   // Records failures in the state.
   void create_copies();
@@ -49,24 +53,26 @@ class ReplicationRound {
   void survey_worker(size_t worker_index, size_t first_file_index, const EncodedInspection<SurveyRequest>& request);
   void describe_directories();
   void add_surveyed_path(size_t worker_index, const SurveyedPath& path);
+  [[noreturn]] void throw_shortage(const std::string& message) const;
   [[noreturn]] void throw_too_few_holders(size_t file_index, size_t copy_count) const;
   [[nodiscard]] std::vector<std::vector<Transfer>> list_transfers() const;
   // Returns whether the worker should receive more.
   bool send_transfers(size_t worker_index, const CopyRequest& request);
 
   const InspectionPool& pool_;
-  const std::vector<PinnedVersion>& files_;
+  std::vector<PinnedVersion>& files_;
   ReplicationState& state_;
   const std::vector<WorkerIdentity> workers_;
   std::mutex mutex_;  // Guards `state_` while requests run.
+  bool has_failed_survey_ = false;
+  std::map<size_t, std::vector<std::string>> mismatches_;  // By file index: the copies that have other content.
   // For each worker. A directory that several share is represented by the first of them.
   std::vector<Survey> surveys_;
   std::vector<std::string> exclusion_reasons_;
   std::vector<PlacementDirectory> directories_;
   // For each file.
   std::vector<PlacementFile> placements_;
-  std::vector<std::vector<std::string>> holder_statuses_;
-  std::vector<std::string> digests_;
+  std::vector<std::vector<std::string>>& holder_statuses_;
   std::vector<std::vector<size_t>> targets_;
 };
 

@@ -4,7 +4,9 @@
 #include <future>
 #include <set>
 
+#include "cache/memory_limit.h"
 #include "common/hash.h"
+#include "input/inventory/content_digest.h"
 #include "input/paths/file_uri.h"
 #include "worker/inventory/inventory_service.h"
 #include "worker/replication/replication_round.h"
@@ -18,14 +20,19 @@ constexpr std::chrono::seconds kPollTimeout{60};
 constexpr size_t kMaxReplicationCount = 64;
 constexpr size_t kMaxIdleRoundCount = 4;
 
-// Returns `inventory` with the `digests` of its local:// files as their versions.
-Inventory pin_contents(const Inventory& inventory, const std::vector<std::string>& digests, const JobInput& input) {
+// Returns `inventory` with the versions of `local_files`, which are all of its local:// files.
+Inventory pin_contents(const Inventory& inventory, const std::vector<PinnedVersion>& local_files, JobInput input) {
+  const auto has_digest = [](const InputFile& file) {
+    return !is_local_uri(file.uri) || is_content_digest(file.version);
+  };
+  if (std::ranges::all_of(inventory.files, has_digest)) return inventory;
   std::vector<InputFile> files = inventory.files;
-  auto digest = digests.begin();
+  auto local_file = local_files.begin();
   for (InputFile& file : files) {
-    if (is_local_uri(file.uri)) file.version = *digest++;
+    if (is_local_uri(file.uri)) file.version = local_file++->version;
   }
-  return assemble_inventory(std::move(files), input, inventory.column_order);
+  input.reader_version = inventory.reader_version;
+  return assemble_inventory(std::move(files), input, inventory.column_order, inventory.table);
 }
 
 }  // namespace
@@ -41,37 +48,70 @@ struct Replicator::Replication {
 };
 
 Replicator::Replicator(InspectionPool pool, InventoryService& inventory_service, InventoryBuilder build_inventory,
-                       FileListMemoryFactory create_memory, uint32_t reduction_radix)
+                       FileListMemoryFactory create_memory, uint64_t max_request_bytes, uint32_t reduction_radix)
     : pool_(std::move(pool)),
       inventory_service_(inventory_service),
       build_inventory_(std::move(build_inventory)),
       create_memory_(std::move(create_memory)),
+      max_request_bytes_(max_request_bytes),
       reduction_radix_(reduction_radix) {}
 
 Replicator::~Replicator() {
   for (const auto& [key, replication] : replications_) replication->state.deadline = Clock::time_point::min();
 }
 
+std::shared_ptr<const Inventory> Replicator::load_or_build_inventory(const nlohmann::json& job_document,
+                                                                     const Job& job) {
+  FileListMemory memory = create_memory_();
+  if (!job.input.inventory) return build_inventory_(job_document, memory);
+  std::shared_ptr<const Inventory> inventory;
+  memory.run_attempts(kHttpMemoryTimeout, [&] {
+    inventory_service_.validate_input(job, memory);
+    inventory = inventory_service_.load_inventory(*job.input.inventory, std::nullopt, memory);
+  });
+  return inventory;
+}
+
+void Replicator::reserve_file_list(const Inventory& inventory, FileListMemory& memory) const {
+  const uint64_t list_bytes = estimate_file_list_memory(inventory.files);
+  try {
+    memory.run_attempts(kHttpMemoryTimeout, [&] {
+      memory.reserve_bytes(list_bytes);
+      create_memory_().reserve_bytes(kReplicationStreamBytes);
+    });
+  } catch (const FileListBusyError&) {
+    const uint64_t size_bytes = list_bytes + kReplicationStreamBytes;
+    if (size_bytes <= max_request_bytes_) throw;
+    throw create_state_refusal(size_bytes, {}, "files and their replication", "merge files");
+  }
+}
+
 nlohmann::json Replicator::run_replication(const nlohmann::json& job_document, uint32_t copy_count,
                                            Replication& replication) {
-  ReplicationState& state = replication.state;
+  const Job job = parse_job(job_document);
+  const std::shared_ptr<const Inventory> inventory = load_or_build_inventory(job_document, job);
+  FileListMemory memory = create_memory_();
+  reserve_file_list(*inventory, memory);
+  std::vector<PinnedVersion> files;
+  for (const InputFile& file : inventory->files) {
+    if (is_local_uri(file.uri)) files.push_back({file.uri, file.version, file.size_bytes});
+  }
+  copy_files(files, copy_count, replication.state);
+  const Inventory result = pin_contents(*inventory, files, job.input);
+  inventory_service_.store_inventory(result);
+  return {{"digest", result.digest}, {"file_count", result.files.size()}, {"row_count", result.row_count}};
+}
+
+void Replicator::copy_files(std::vector<PinnedVersion>& files, uint32_t copy_count, ReplicationState& state) const {
+  std::vector<std::vector<std::string>> holder_statuses(files.size());
   size_t least_missing_count = SIZE_MAX;
   size_t failure_count = 0;
   for (size_t idle_round_count = 0; Clock::now() < state.deadline.load(); ++state.round_index) {
     state.is_copying = false;
-    FileListMemory memory = create_memory_();
-    const std::shared_ptr<const Inventory> inventory = build_inventory_(job_document, memory);
-    std::vector<PinnedVersion> files;
-    for (const InputFile& file : inventory->files) {
-      if (is_local_uri(file.uri)) files.push_back({file.uri, file.version, file.size_bytes});
-    }
-    ReplicationRound round(pool_, files, state);
+    ReplicationRound round(pool_, files, holder_statuses, state);
+    if (!round.survey_workers()) continue;
     const size_t missing_count = round.plan_copies(copy_count, reduction_radix_);
-    if (missing_count == 0) {
-      const Inventory result = pin_contents(*inventory, round.get_digests(), parse_job(job_document).input);
-      inventory_service_.store_inventory(result);
-      return {{"digest", result.digest}, {"file_count", result.files.size()}, {"row_count", result.row_count}};
-    }
+    if (missing_count == 0) return;
     const size_t previous_count = std::exchange(failure_count, state.write_errors.size() + state.corrupt_copies.size());
     const bool has_advanced = missing_count < least_missing_count || failure_count > previous_count;
     least_missing_count = std::min(least_missing_count, missing_count);

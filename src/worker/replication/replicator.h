@@ -7,6 +7,7 @@
 #include <mutex>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <vector>
 
 #include "input/inventory/inventory.h"
 #include "worker/inventory/inspection_transport.h"
@@ -14,6 +15,8 @@
 namespace exactsplit {
 
 class InventoryService;
+struct PinnedVersion;
+struct ReplicationState;
 
 // Leads replications, each on a thread of its own. The workers' files are their only lasting state, so any worker can
 // continue one. Thread-safe.
@@ -24,7 +27,7 @@ class Replicator {
 
   // `inventory_service` must outlive the object, whose destructor stops the replications.
   Replicator(InspectionPool pool, InventoryService& inventory_service, InventoryBuilder build_inventory,
-             FileListMemoryFactory create_memory, uint32_t reduction_radix);
+             FileListMemoryFactory create_memory, uint64_t max_request_bytes, uint32_t reduction_radix);
   ~Replicator();
 
   // Starts the replication unless it runs, waits up to `wait_time` for its end, and returns the Replication of
@@ -38,6 +41,12 @@ class Replicator {
 
   std::shared_ptr<Replication> find_or_start_replication(const nlohmann::json& job_document, uint32_t copy_count,
                                                          const std::string& request_id);
+  // Returns the inventory that the job cites, or else a new one.
+  std::shared_ptr<const Inventory> load_or_build_inventory(const nlohmann::json& job_document, const Job& job);
+  // Reserves the list of `inventory` in `memory`. Throws unless this worker can also hash and send files beside it.
+  void reserve_file_list(const Inventory& inventory, FileListMemory& memory) const;
+  // Returns once each of `files` has `copy_count` intact copies, and its content digest as its version.
+  void copy_files(std::vector<PinnedVersion>& files, uint32_t copy_count, ReplicationState& state) const;
   // Returns the summary of the inventory.
   nlohmann::json run_replication(const nlohmann::json& job_document, uint32_t copy_count, Replication& replication);
 
@@ -45,6 +54,7 @@ class Replicator {
   InventoryService& inventory_service_;
   const InventoryBuilder build_inventory_;
   const FileListMemoryFactory create_memory_;
+  const uint64_t max_request_bytes_;
   const uint32_t reduction_radix_;
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Replication>> replications_;  // By a digest of the job and the copy count.

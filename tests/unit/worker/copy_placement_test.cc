@@ -13,7 +13,8 @@ using Targets = std::vector<std::vector<size_t>>;
 
 std::vector<PlacementDirectory> create_directories(size_t count, size_t count_per_machine = 1) {
   std::vector<PlacementDirectory> directories(count);
-  for (size_t index = 0; index < count; ++index) directories[index] = {index / count_per_machine, index, UINT64_MAX};
+  for (size_t index = 0; index < count; ++index)
+    directories[index] = {index / count_per_machine, {{0, {index, UINT64_MAX}}}};
   return directories;
 }
 
@@ -76,11 +77,17 @@ TEST(CopyPlacementTest, UsesSameMachineOnlyIfNoOtherIsLeft) {
   EXPECT_EQ(place_copies(create_directories(2, 2), {{1, {0}}}, 2), (Targets{{1}}));
 }
 
+TEST(CopyPlacementTest, ChargesEachFileToTheVolumeThatReceivesIt) {
+  std::vector<PlacementDirectory> directories = create_directories(2);
+  directories[1].volumes = {{0, {1, 10}}, {1, {2, 200}}, {3, {1, 10}}};
+  EXPECT_EQ(place_copies(directories, std::vector<PlacementFile>(4, {100, {0}}), 2), (Targets{{}, {1}, {1}, {}}));
+}
+
 TEST(CopyPlacementTest, SkipsOccupiedUnwritableAndFullDirectories) {
   std::vector<PlacementDirectory> directories = create_directories(5);
   directories[2].is_writable = false;
-  directories[3] = {3, 3, 150};
-  directories[4] = {3, 3, 150};
+  directories[3] = {3, {{0, {3, 150}}}};
+  directories[4] = {3, {{0, {3, 150}}}};
   EXPECT_EQ(place_copies(directories, {{100, {0}, {1}}}, 5), (Targets{{3}}));
 }
 

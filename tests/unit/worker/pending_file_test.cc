@@ -43,7 +43,7 @@ TEST_F(PendingFileTest, StaysInsideDataDirectory) {
   fs::create_directory_symlink(root_, directory_ / "link");
   EXPECT_THROW(file.publish_file(), Error);
   EXPECT_THROW(PendingFile("local://link/a", directory_), Error);
-  EXPECT_FALSE(is_path_free("local://link/a", directory_));
+  EXPECT_FALSE(find_receiving_directory("local://link/a", directory_));
   EXPECT_FALSE(fs::exists(root_ / "a"));
 }
 
