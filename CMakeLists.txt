@@ -10,6 +10,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 # The error bounds of the scoring filter assume that the compiler does not fuse operations.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
 
+include(cmake/compiler_check.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/components.cmake)
 enable_testing()

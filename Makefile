@@ -78,11 +78,12 @@ test-earlier-release: build
 	pytest $(PYTEST_OPTIONS) tests/earlier_release
 
 build-fuzzers:
-	$(MAKE) build-all PRESET=clang
+	$(MAKE) build-all PRESET=asan
 
 fuzz: build-fuzzers
-	basename -s .cc tests/fuzz/*_fuzzer.cc | xargs -P $(JOBS) -I {} \
-	  env build/clang/bin/{} -max_total_time=$(FUZZ_SECONDS) -verbosity=0 -print_funcs=0 -artifact_prefix=build/clang/{}-
+	python scripts/write_fuzz_corpus.py build/asan/corpus
+	basename -s .cc tests/fuzz/*_fuzzer.cc | xargs -P $(JOBS) -I {} sh -c 'mkdir -p build/asan/corpus/{} && \
+	  build/asan/bin/{} -max_total_time=$(FUZZ_SECONDS) -verbosity=0 -print_funcs=0 -artifact_prefix=build/asan/{}- build/asan/corpus/{}'
 
 lint: lint-format lint-python lint-type-names lint-layers lint-cpp
 

@@ -1,5 +1,5 @@
 option(EXACTSPLIT_BUILD_BENCHMARKS "Build the programs in bench/micro" ON)
-option(EXACTSPLIT_BUILD_FUZZERS "Link the programs in tests/fuzz, which needs clang" OFF)
+option(EXACTSPLIT_BUILD_FUZZERS "Link the programs in tests/fuzz" OFF)
 option(EXACTSPLIT_BUILD_ALL_SIMD_TARGETS "Also build the targets that repeat another's source code and vector width" ON)
 
 if(NOT EXACTSPLIT_BUILD_ALL_SIMD_TARGETS)
