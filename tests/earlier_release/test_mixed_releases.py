@@ -13,6 +13,7 @@ from file_faults import FileFaults, compile_library
 from support.amounts import create_logged_job, create_logged_table
 from support.jobs import create_job, create_table, write_job
 from support.program import PROGRAM
+from test_old_stores import get_job_id
 
 EARLIER_PROGRAM = Path(os.environ["EXACTSPLIT_OTHER_RELEASE"])
 CASES = {
@@ -71,7 +72,10 @@ def test_earlier_release_leaves_job_unfinished(deployment, file_faults, tmp_path
     job = write_case(tmp_path, name, **input_members)
     address = submit_and_kill(deployment, file_faults, PROGRAM, job, stop_pattern)
     earlier_worker = deployment.start_worker("--listen", address, program=EARLIER_PROGRAM)
-    job_path = earlier_worker.submit_job(job, request_id="nightly")
+    # That release takes a record of format 3 for that of another request.
+    response = earlier_worker.send_request("POST", "/v1/jobs", {"job": job, "request_id": "nightly"})
+    assert response.status == (400 if name == "budget" else 200)
+    job_path = "/v1/jobs/" + get_job_id("nightly")
     assert earlier_worker.request_document(job_path + "?wait_ms=8000")["state"] not in FINAL_STATES
     assert "begins with worker_count" not in earlier_worker.log_path.read_text()
     worker = deployment.start_worker()

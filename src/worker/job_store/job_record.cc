@@ -73,6 +73,8 @@ void set_job_document(const nlohmann::json& document, uint32_t default_format, J
 }
 
 bool have_same_request(const JobRecord& first, const JobRecord& second) {
+  // Releases may give the same body different formats.
+  if (!first.request_digest.empty() && first.request_digest == second.request_digest) return true;
   nlohmann::json document = first.job_document;
   if (first.has_default_format && second.has_default_format) document["format"] = second.job_document.at("format");
   return document == second.job_document && first.kind == second.kind && first.parameters == second.parameters &&

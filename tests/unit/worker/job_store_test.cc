@@ -114,6 +114,17 @@ TEST_F(JobStoreTest, RefusesDifferentRequestWithSameRequestId) {
   EXPECT_EQ(node_.store->list("active/").size(), 1);
 }
 
+TEST_F(JobStoreTest, RepeatsSameBodyThatAnotherReleaseStoredWithItsFormat) {
+  JobStore job_store = open_job_store();
+  JobRecord record = create_record("nightly");
+  record.request_digest = compute_sha256("body");
+  EXPECT_TRUE(job_store.submit_job(record));
+  record.job_document["format"] = 3;
+  EXPECT_FALSE(job_store.submit_job(record));
+  record.request_digest = compute_sha256("other body");
+  EXPECT_THAT([&] { job_store.submit_job(record); }, throws_error(ErrorKind::kRefused, "use a new request id"));
+}
+
 TEST_F(JobStoreTest, RestoresRecordWhenAcceptorStoredOnlyIndexEntry) {
   node_.store->put_if_absent("active/pool," + record_.id, encode_job_record(record_));
   EXPECT_THAT(job_store_.list_unfinished_jobs(), ElementsAre(record_.id));
