@@ -9,12 +9,14 @@ import time
 
 import deltalake
 import exactsplit
+import pyarrow.parquet
 import pytest
 from deployment import Deployment, replace_input
 from store_backup import kill_worker
-from support.jobs import create_job, create_table
+from support.jobs import create_job, create_table, write_job
 from support.program import PROGRAM, UNSHARE, run_command, wait_until
 from test_worker_views import FAST_TIMEOUTS, MOUNT_PATH, list_files, start_on_machine, wait_for_detail
+from users import create_user
 
 # A file is older than a listing only after the next tick of the file system's clock.
 CLOCK_TICK_SECONDS = 0.02
@@ -355,6 +357,41 @@ def test_peer_with_stale_copy_pins_no_file_of_a_shared_inspection(deployment, fi
         wait_until(lambda: "it lacks some of the files" in worker.log_path.read_text())
     assert worker.wait_for_result(job_path) == worker.run_job(replace_input(job, paths=[str(volume)]))
     assert "inspected file_count" not in worker.log_path.read_text()
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing that a live worker or the store has shows the stopped worker's files")
+@pytest.mark.parametrize("is_stale", [False, True], ids=["omitted_volume", "stale_copy"])
+def test_job_counts_or_refuses_files_that_only_a_stopped_worker_has(deployment, job, is_stale):
+    directory = create_machine(deployment, job, [0, 1])
+    time.sleep(CLOCK_TICK_SECONDS)
+    holder_directory = create_machine(deployment, job, [0, 1] if is_stale else [0, 1, 2])
+    if is_stale:
+        (path := next(holder_directory.glob("volume1/loans/*"))).unlink()
+        pyarrow.parquet.write_table(pyarrow.parquet.read_table(list_files(job)[1:]), path)
+    worker = start_on_machine(deployment, directory, *FAST_TIMEOUTS)
+    kill_worker(start_on_machine(deployment, holder_directory, *FAST_TIMEOUTS))
+    job_path = worker.submit_job(replace_input(job, paths=[MOUNT_PATH]))
+    if worker.wait_for_outcome(job_path)["state"] != "refused":
+        assert json.loads(worker.wait_for_result(job_path))["row_count"] == 6000
+
+
+@pytest.mark.parametrize("target", ["directory", "file", "absent"])
+@pytest.mark.parametrize("link_name", ["data", "data/part0.parquet", "data/link"])
+def test_peer_reveals_nothing_behind_a_link_that_leaves_the_prefixes(deployment, link_name, target):
+    team, outside = deployment.directory / "team", deployment.directory / "outside"
+    write_job(team / "viewer", {}, [create_table()])
+    (outside / "directory").mkdir(parents=True)
+    time.sleep(CLOCK_TICK_SECONDS)
+    for name in ("directory/hidden_name.parquet", "file"):
+        pyarrow.parquet.write_table(create_table(seed=1), outside / name)
+    (team / "peer" / link_name).parent.mkdir(parents=True)
+    (team / "peer" / link_name).symlink_to(outside / target)
+    worker, _ = (start_on_machine(deployment, team / name / "data") for name in ("viewer", "peer"))
+    # The token's prefixes cover the path, and the working directory of each worker.
+    user = create_user(deployment, worker, "alice", "analyst", [team, "/proc/self/cwd"])
+    status = user.wait_for_outcome(user.submit_job(create_job(input={"paths": ["/proc/self/cwd/data"]})))
+    assert (status["state"], status.get("cause")) == ("refused", "forbidden")
+    assert "hidden_name" not in status["error"] and "version" not in status["error"]
 
 
 def test_job_succeeds_beside_paused_worker(deployment, job):

@@ -1,11 +1,14 @@
 #include "input/listing/view_comparison.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <memory>
 #include <set>
 #include <vector>
 
@@ -57,7 +60,8 @@ bool is_same_commit(const ListedEntry& commit, const PosixStatus& status) {
 
 class ViewComparer {
  public:
-  ViewComparer(const PathListing& listing, PosixTime listing_time) : listing_(listing), listing_time_(listing_time) {}
+  ViewComparer(const PathListing& listing, PosixTime listing_time, const PathScope* scope)
+      : listing_(listing), listing_time_(listing_time), scope_(scope) {}
 
   // A commit changes a table's directory, so its last commit identifies it.
   ViewComparison compare_table() {
@@ -95,6 +99,7 @@ class ViewComparer {
     std::ranges::sort(listed_checksums_);
     for (const auto& [path, root_index] : differing_directories_) {
       const FileOperationScope scope(path);
+      check_scope(path);
       const ListedRoot& root = listing_.roots[root_index];
       const Selection selection{root_index, PathPattern(root.pattern, listing_.reader_version, /*root_size=*/0)};
       if (path.ends_with('/')) {
@@ -112,9 +117,29 @@ class ViewComparer {
     PathPattern pattern;
   };
 
+  // Precedes each search below `path`, so that no result shows whether a file outside the scope exists.
+  void check_scope(const std::string& path) const {
+    if (scope_ == nullptr) return;
+    const FileOperationScope operation_scope(path);
+    scope_->check_input(path);
+  }
+
+  // Reports the file `path`, which was found at or below the listed path `listed_path`. A link may have been replaced
+  // since check_scope, so the file that the name leads to now must be inside the scope too.
+  void report_conflict(const std::string& path, const std::string& listed_path, std::string conflict) {
+    if (scope_ != nullptr) {
+      const int descriptor = ::open(path.c_str(), O_PATH | O_CLOEXEC);
+      if (descriptor < 0) return;
+      const std::shared_ptr<void> descriptor_guard(nullptr, [descriptor](void*) { ::close(descriptor); });
+      scope_->check_opened_input(listed_path, descriptor);
+    }
+    result_.conflict = std::move(conflict);
+  }
+
   void compare_directory(const ListedEntry& directory) {
     const std::optional<std::string> version = find_version(directory.path);
     if (!version) {
+      check_scope(directory.path);
       // It may have been empty, but only its files would show that.
       if (directory.path.ends_with('/')) result_.has_all_files = false;
     } else if (!is_same_version(*version, directory.status.format_version())) {
@@ -127,9 +152,11 @@ class ViewComparer {
     const std::string listed_version = file.status.format_version();
     if (version && is_same_version(*version, listed_version)) return;
     result_.has_all_files = false;
+    check_scope(file.path);
     if (!version || !result_.conflict.empty() || !is_superseded(listed_version, *version)) return;
-    result_.conflict = fmt::format("has version {} of the file {}, which was listed with version {}",
-                                   quote_text(*version), quote_text(file.path), quote_text(listed_version));
+    report_conflict(file.path, file.path,
+                    fmt::format("has version {} of the file {}, which was listed with version {}", quote_text(*version),
+                                quote_text(file.path), quote_text(listed_version)));
   }
 
   // A rename changes the ctime of the entry that it moves, but not that of the files below it.
@@ -144,6 +171,7 @@ class ViewComparer {
   void search_later_commits(const fs::path& listed_path, bool is_removed) {
     const std::optional<uint64_t> listed_number = parse_commit_number(listed_path.filename().native());
     const FileOperationScope scope(listed_path.native());
+    check_scope(listed_path.parent_path());
     std::error_code error;
     for (fs::directory_iterator entry(listed_path.parent_path(), error);
          !error && entry != fs::directory_iterator() && result_.conflict.empty(); entry.increment(error)) {
@@ -153,8 +181,9 @@ class ViewComparer {
           ::stat(entry->path().c_str(), &status) != 0)
         continue;
       if (is_older_than_listing(status)) {
-        result_.conflict =
-            fmt::format("has the later commit {}, which was not listed", quote_text(entry->path().native()));
+        report_conflict(
+            entry->path(), listed_path.parent_path(),
+            fmt::format("has the later commit {}, which was not listed", quote_text(entry->path().native())));
       } else if (is_removed) {
         result_.conflict = fmt::format("no longer has the listed commit {}", quote_text(listed_path.native()));
       }
@@ -176,11 +205,15 @@ class ViewComparer {
     if (std::ranges::binary_search(listed_checksums_, compute_checksum(path))) return;
     struct stat link_status{};
     struct stat status{};
-    if (::lstat(path.c_str(), &link_status) != 0 || ::stat(path.c_str(), &status) != 0) return;
+    const std::string& root = listing_.roots[selection.root_index].directory;
+    const auto is_selected = [&](const std::string& entry_path) {
+      return !may_be_staged(entry_path) && selection.pattern.selects_entry(entry_path.substr(root.size()));
+    };
+    if (::lstat(path.c_str(), &link_status) != 0 || !is_older_than_listing(link_status)) return;
+    if (S_ISLNK(link_status.st_mode) && (is_selected(path) || is_selected(path + '/'))) check_scope(path);
+    if (::stat(path.c_str(), &status) != 0) return;
     if (S_ISDIR(status.st_mode)) path += '/';
-    if (!is_older_than_listing(link_status) || !is_older_than_listing(status) || may_be_staged(path) ||
-        !selection.pattern.selects_entry(path.substr(listing_.roots[selection.root_index].directory.size())))
-      return;
+    if (!is_older_than_listing(status) || !is_selected(path)) return;
     if (S_ISDIR(status.st_mode)) {
       if (S_ISLNK(link_status.st_mode) && ++link_count > kMaxLinkCount) return;
       if (!std::ranges::binary_search(listed_checksums_, compute_checksum(path, selection.root_index + 1)))
@@ -188,12 +221,13 @@ class ViewComparer {
     } else if (S_ISREG(status.st_mode) && status.st_size != 0 && result_.conflict.empty() &&
                (has_data_extension(path) || listed_extensions_.contains(fs::path(path).extension()) ||
                 !is_short_note(path, status.st_size))) {
-      result_.conflict = fmt::format("has the older data file {}, which was not listed", quote_text(path));
+      report_conflict(path, root, fmt::format("has the older data file {}, which was not listed", quote_text(path)));
     }
   }
 
   const PathListing& listing_;
   const PosixTime listing_time_;
+  const PathScope* const scope_;
   ViewComparison result_{.has_all_files = true};
   std::multimap<std::string, uint64_t, std::less<>> differing_directories_;  // With their root_index.
   // Of each file's path, and of each directory's path seeded by its root.
@@ -203,8 +237,9 @@ class ViewComparer {
 
 }  // namespace
 
-ViewComparison compare_view(const PathListing& listing, PosixTime listing_time, bool is_outline) {
-  ViewComparer comparer(listing, listing_time);
+ViewComparison compare_view(const PathListing& listing, PosixTime listing_time, bool is_outline,
+                            const PathScope* scope) {
+  ViewComparer comparer(listing, listing_time, scope);
   return listing.is_table ? comparer.compare_table() : comparer.compare_entries(is_outline);
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "input/listing/path_listing.h"
+#include "input/paths/path_scope.h"
 
 namespace exactsplit {
 
@@ -20,7 +21,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewComparison, needs_files, has_all_files, c
 
 // Finds a conflict if this machine has a data file that the listing lacks although it is older than `listing_time`, or
 // a version that supersedes a listed one. Reads only the directories whose version differs from the listed one. What it
-// cannot read counts as absent. Blocks.
-ViewComparison compare_view(const PathListing& listing, PosixTime listing_time, bool is_outline);
+// cannot read counts as absent. Unless `scope` is null, throws as PathScope does if a differing entry leads outside it.
+// Blocks.
+ViewComparison compare_view(const PathListing& listing, PosixTime listing_time, bool is_outline,
+                            const PathScope* scope = nullptr);
 
 }  // namespace exactsplit

@@ -143,9 +143,10 @@ Inventory FileInspector::build_inventory(const nlohmann::json& job_document, con
 
 Inventory FileInspector::build_viewed_inventory(const nlohmann::json& job_document, const PathView& view,
                                                 TaskRunner& task_runner, FileListMemory& memory) const {
-  const bool has_all_files = check_own_view(pool_, view);
+  const std::vector<std::string> allowed_prefixes = parse_job(job_document).input.allowed_prefixes;
+  const bool has_all_files = check_own_view(pool_, view, get_job_storage(job_document).scope.get());
   std::optional<std::vector<WorkerIdentity>> holders;
-  if (!has_all_files || !view.listing.is_on_network) holders = check_peer_views(pool_, view);
+  if (!has_all_files || !view.listing.is_on_network) holders = check_peer_views(pool_, view, allowed_prefixes);
   const auto is_final = [](const Error& error) { return error.get_cause() != ErrorCause::kAccessDenied; };
   std::optional<Error> error;
   try {
@@ -154,7 +155,7 @@ Inventory FileInspector::build_viewed_inventory(const nlohmann::json& job_docume
     if (own_error.get_kind() != ErrorKind::kRefused || is_final(own_error)) throw;
     error = own_error;
   }
-  if (!holders) holders = check_peer_views(pool_, view);
+  if (!holders) holders = check_peer_views(pool_, view, allowed_prefixes);
   if (auto inventory = delegate_inventory(pool_, *holders, {job_document, encode_path_listing(view.listing)}, memory,
                                           is_final, error))
     return std::move(*inventory);

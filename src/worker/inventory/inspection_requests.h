@@ -18,7 +18,7 @@ namespace exactsplit {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PosixTime, seconds, nanoseconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ListingOrigin, viewer, time)
 
-// Unlike an inventory's entries, these keep their partial_checksum.
+// Unlike an inventory's entries, these keep their partial_checksum and csv_ending.
 struct InspectedFiles {
   std::vector<InputFile> files;
 };
@@ -33,8 +33,9 @@ struct CompareViewRequest {
   Bytes listing;
   PosixTime listing_time;
   bool is_outline = false;
+  std::vector<std::string> allowed_prefixes;  // Those of the job's input. Release 0.6.0 sends none.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompareViewRequest, listing, listing_time, is_outline)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CompareViewRequest, listing, listing_time, is_outline, allowed_prefixes)
 
 // Returns an encoded inventory.
 struct BuildInventoryRequest {

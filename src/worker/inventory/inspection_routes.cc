@@ -59,10 +59,12 @@ void FileInspector::add_routes(HttpServer& server, const FileListMemoryFactory& 
   };
   add_request_route<CompareViewRequest>(
       server, create_memory,
-      [](const CompareViewRequest& request, FileListMemory& memory) {
+      [this](const CompareViewRequest& request, FileListMemory& memory) {
         // The request, the decoded listing, and the checksums of its paths.
         memory.reserve_bytes(3 * request.listing.size());
-        return compare_view(decode_path_listing(request.listing), request.listing_time, request.is_outline);
+        const auto scope = PathScope::create_scope(request.allowed_prefixes, storage_.data_directory);
+        return compare_view(decode_path_listing(request.listing), request.listing_time, request.is_outline,
+                            scope.get());
       },
       [this](const CompareViewRequest& request) {
         return find_blocked_error(pool_.get_failure_timeout(), [&] { return list_compared_paths(request.listing); });

@@ -24,13 +24,14 @@ void check_comparison(const ViewComparison& comparison, const WorkerIdentity& wo
 
 }  // namespace
 
-bool check_own_view(const InspectionPool& pool, const PathView& view) {
-  const ViewComparison comparison = compare_view(view.listing, view.origin.time, /*is_outline=*/false);
+bool check_own_view(const InspectionPool& pool, const PathView& view, const PathScope* scope) {
+  const ViewComparison comparison = compare_view(view.listing, view.origin.time, /*is_outline=*/false, scope);
   check_comparison(comparison, pool.get_identity(), view.origin);
   return comparison.has_all_files;
 }
 
-std::vector<WorkerIdentity> check_peer_views(const InspectionPool& pool, const PathView& view) {
+std::vector<WorkerIdentity> check_peer_views(const InspectionPool& pool, const PathView& view,
+                                             const std::vector<std::string>& allowed_prefixes) {
   constexpr size_t kMaxRequestCount = 32;
   std::vector<WorkerIdentity> holders;
   // A listing of the workers that is more recent than the view suffices. The viewer may have another clock.
@@ -42,13 +43,15 @@ std::vector<WorkerIdentity> check_peer_views(const InspectionPool& pool, const P
   for (const bool is_outline : {true, false}) {
     if (pending_peers.empty()) break;
     const std::vector<WorkerIdentity> peers = std::exchange(pending_peers, {});
-    const auto request = InspectionPool::encode_request(CompareViewRequest{
-        encode_path_listing(view.listing, /*includes_files=*/!is_outline), view.origin.time, is_outline});
+    const auto request = InspectionPool::encode_request(
+        CompareViewRequest{encode_path_listing(view.listing, /*includes_files=*/!is_outline), view.origin.time,
+                           is_outline, allowed_prefixes});
     IoTaskRunner(kMaxRequestCount, request.http_request.body.size()).run_parallel(peers.size(), [&](size_t index) {
       ViewComparison comparison;
       try {
         comparison = pool.send_request(peers[index], request);
       } catch (const Error& error) {
+        if (error.get_cause() == ErrorCause::kForbidden) throw;
         log_warning({}, "cannot compare the input's listing with worker={}: {}", peers[index].api_address,
                     error.what());
       }
