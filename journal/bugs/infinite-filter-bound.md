@@ -9,6 +9,8 @@
 for it. A column of the type `number` takes it with any operator. An undeclared equality stays text, because `Infinity` may be a card's name, and follows the
 rule for other spellings of a number: a Parquet float equals it, and `Inf` in CSV is refused.
 
+A job that cites an inventory of an earlier reader version is refused unless it declares the type, because its bundle would replay the byte order.
+
 **Rejected.** A refusal that asks for a finite bound. `<= inf` has no finite equivalent, and a loop over bands gives such bounds without the user's choice.
 
 **Test.** `test_infinite_filters.py`, and `infinite bounds` in `test_sql_dialects.py`.

@@ -120,6 +120,14 @@ void apply_numeric_condition(const Dataset& dataset, const FilterCondition& cond
           "`exactsplit inventory` again, or set input.reader_version to that version to repeat an earlier result",
           quote_text(condition.column), comparison.format_operand(), dataset.get_reader_version());
     }
+    // A replay would compare the texts.
+    if (std::isinf(comparison.number) && !reader_rules::kInfiniteOperands.applies_to(dataset.get_reader_version()) &&
+        dataset.get_cell_rules(condition.column).type.kind == TypeKind::kUndeclared) {
+      throw_invalid_input(
+          "cannot filter column {} by {}: the inventory has reader version {}, which compares that as text; run "
+          "`exactsplit inventory` again, or declare the column in types (--type) as \"number\"",
+          quote_text(condition.column), comparison.format_operand(), dataset.get_reader_version());
+    }
     numbers.push_back(comparison.number);
     if (resolves_ties && std::abs(comparison.number) >= kMinRoundedInteger && std::isfinite(comparison.number))
       large_operands.emplace(comparison.number, comparison);

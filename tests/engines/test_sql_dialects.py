@@ -201,8 +201,9 @@ def test_inexpressible_text_is_refused(deployment, name, category, refusing_dial
         [("naive", ">=", "2023-07-01"), ("zoned", "<", "2023-07-01T02:00:00+02:00"), ("float64", "!=", 0)],
         [("integer", ">", 2**53 + 1), ("city", "in", ["it's ${x}\\", "Zurich", "Ägeri"])],
         [("integer", "in", [-3, 2**53 + 1, 2**63 - 1]), ("city", "<", "\uff5a"), ("city", ">=", "a")],
+        [("float64", ">", "-inf"), ("float32", "<", "inf"), ("integer", "<", 0)],
     ],
-    ids=["dates", "timestamps", "large integers", "byte order"],
+    ids=["dates", "timestamps", "large integers", "byte order", "infinite bounds"],
 )
 def test_filter_keeps_rows_of_apply(deployment, conditions):
     table = create_table(3000, **draw_columns(FILTERED_COLUMNS, 3000))

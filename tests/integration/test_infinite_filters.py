@@ -7,7 +7,7 @@ import operator
 import pyarrow as pa
 import pytest
 from support.jobs import create_job, create_table, write_job
-from support.program import read_json, run_command
+from support.program import read_json, read_line, run_command
 from support.reference import run_reference
 from test_declared_types import write_typed_job
 from test_filter_values import create_conditions, list_kept_cells, write_cell_job
@@ -65,6 +65,17 @@ def test_other_spelling_in_csv_is_refused_until_the_type_is_declared(cluster, tm
 
 def test_reader_version_5_keeps_the_byte_order(cluster, tmp_path):
     assert list_kept_cells(cluster, write_cell_job(tmp_path, CELLS[:3], ">", "-inf", reader_version=5)) == [2]
+
+
+def test_inventory_of_reader_version_5_needs_the_type(cluster, tmp_path):
+    job_path = write_cell_job(tmp_path, CELLS[:3], ">", "-inf", reader_version=5)
+    job = json.loads(job_path.read_text())
+    del job["input"]["reader_version"]
+    job["input"]["inventory"] = read_line("inventory", job_path, *cluster.arguments)
+    job_path.write_text(json.dumps(job))
+    assert "which compares that as text" in cluster.read_refusal(job_path)
+    job_path.write_text(json.dumps(job | {"types": {"cell": "number"}}))
+    assert list_kept_cells(cluster, job_path) == [1, 2]
 
 
 def test_evaluation_and_draft_keep_the_infinite_bound_of_a_policy(cluster, tmp_path):
