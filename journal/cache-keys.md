@@ -57,3 +57,10 @@ Neighbors cite one manifest, because freezing reads every column and so hides wh
 On release 0.6.0, its CSV case alone shows all three bugs, and also evaluations with other results. With the fix, the 111 variations of that time and 1,800 of their 6,105 pairs
 gave no other policy, fingerprint or state. One pair with two errors named the other error on a warm worker, so the test allows that for pairs. Each run takes 200 pairs,
 and `EXACTSPLIT_SEED_COUNT` takes more.
+
+## Suspicions that held
+
+| Suspicion | Result |
+|---|---|
+| A kept parent with 64-bit counts meets children with 32-bit counts | On 4.5 billion generated rows and one worker of 28 GiB, a search of depth 3 reused the 4 histograms of one of depth 1, and a third reused all 16. Both had the nodes of a search without reuse |
+| A damaged record of checksums makes an intact `local://` replica seem corrupt | The message appears under random damage to the cache directory. The worker removes the record and hashes the file again, so it costs an epoch, and no result differed. It is not fixed |
