@@ -250,6 +250,8 @@ def test_holders_get_amounts_of_files_that_they_cannot_read(tmp_path):
     noise = {f"n{index}": random.normal(size=280_000).astype(np.float32) for index in range(24)}
     table = create_logged_table(280_000, **noise)
     job = create_logged_job(features=["x", "z", "channel", *noise], weight_column="weight")
+    # This cutoff also needs the sampling weights.
+    job["cutoffs"].append(CUTOFF | {"name": "bounded", "scope": "leaf", "max_selected_fraction": 0.3})
     job_path = write_job(
         tmp_path, job, [table[first_row : first_row + 70_000] for first_row in range(0, 280_000, 70_000)]
     )

@@ -78,6 +78,23 @@ def test_probability_of_the_offer_in_the_rows_of_the_control_is_refused(cluster,
     assert contains_zero(estimate_uplift(cluster, tmp_path, job, rows))
 
 
+@pytest.mark.parametrize(
+    "spread",
+    [
+        0.2,
+        pytest.param(0.04, marks=pytest.mark.xfail(strict=True, reason="the cells are within the check's tolerance")),
+    ],
+)
+def test_probability_of_the_offer_near_one_half_is_refused(cluster, tmp_path, spread):
+    random = np.random.default_rng(1)
+    probabilities = (0.5 + spread * (random.random(50_000) - 0.5)).round(4)
+    offers = np.where(random.random(50_000) < probabilities, "mail", "none")
+    table = pa.table(
+        {"income": random.integers(0, 9, 50_000), "offer": offers, "p": probabilities, "profit": probabilities}
+    )
+    assert "1 - P(offer)" in cluster.read_refusal(write_job(tmp_path, LOGGED_JOB, [table]))
+
+
 def test_propensity_of_1_is_refused_until_its_rows_are_filtered(cluster, tmp_path):
     rows = create_rows(np.where(RISKS > 0.97, 1, 0.5))
     for message in read_refusals(cluster, tmp_path, LOGGED_JOB, rows):
@@ -97,7 +114,7 @@ def test_stratum_with_only_the_control_has_the_propensity_1(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
-@pytest.mark.parametrize("decimal_count", [2, 6])
+@pytest.mark.parametrize("decimal_count", [2, 3, 6])
 def test_true_propensities_pass_when_rounded_and_sampled(cluster, tmp_path, seed, decimal_count):
     rows = create_rows(0.02 + 0.96 * RISKS**2, seed).round({"p": decimal_count})
     rows["weight"] = np.where(rows.profit > 60, 1, 5)

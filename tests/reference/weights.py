@@ -22,7 +22,9 @@ def sum_terms(sums: np.ndarray, factors: np.ndarray | int = 1) -> tuple[Fraction
     return Fraction(sum(sums[:, 0] * factors)), Fraction(sum(sums[:, 1] * factors**2))
 
 
-def is_miscalibrated(own: np.ndarray, others: np.ndarray, is_two_sided: bool, design_effect: Fraction) -> bool:
+def is_miscalibrated(
+    own: np.ndarray, others: np.ndarray, is_two_sided: bool, tolerance: int, design_effect: Fraction
+) -> bool:
     own_bins = np.flatnonzero(own[:, 0])
 
     def imply_rows(bins: np.ndarray, shift: int) -> tuple[Fraction, Fraction]:
@@ -32,9 +34,11 @@ def is_miscalibrated(own: np.ndarray, others: np.ndarray, is_two_sided: bool, de
     for first_bin in {*own_bins.tolist(), *(range(BIN_COUNT // 2, BIN_COUNT + 1) if is_two_sided else [])}:
         bins = own_bins[own_bins >= first_bin]
         typical_weight = max(squares / (total or 1) for total, squares in (sum_terms(own[bins]), sum_terms(others)))
-        pairs = [(imply_rows(bins, 3), sum_terms(others[: 521 - first_bin]))]
+        pairs = [(imply_rows(bins, tolerance), sum_terms(others[: 515 + 2 * tolerance - first_bin]))]
         if is_two_sided and first_bin >= BIN_COUNT // 2:
-            pairs.append((sum_terms(others[: max(0, 507 - first_bin)]), imply_rows(bins, -4)))
+            pairs.append(
+                (sum_terms(others[: max(0, 513 - 2 * tolerance - first_bin)]), imply_rows(bins, -1 - tolerance))
+            )
         for (first, first_squares), (second, second_squares) in pairs:
             variance = first_squares + max(second_squares, first * typical_weight)
             if first > second and (first - second) ** 2 > 40 * design_effect * variance:
@@ -61,6 +65,8 @@ def check_propensities(
         lacks_treatment |= all(excess**2 > 4 * squares for excess, squares in excesses)
     histograms = np.zeros((treatments.max() + 1, BIN_COUNT + 1, 2), object)
     np.add.at(histograms, (treatments, [math.ceil(BIN_COUNT * p) for p in propensities]), np.stack([k, k**2], 1))
+    two_decimal_count = sum(abs(100 * p - round(100 * p)) < 2**-16 for p in propensities)
+    tolerance = 3 if 4 * two_decimal_count > len(propensities) else 1
     for own in [] if lacks_treatment else histograms:
-        if is_miscalibrated(own, histograms.sum(0) - own, len(histograms) == 2, design_effect):
+        if is_miscalibrated(own, histograms.sum(0) - own, len(histograms) == 2, tolerance, design_effect):
             raise InputError("the treatments contradict the propensities")

@@ -21,19 +21,23 @@
 namespace exactsplit {
 namespace {
 
+constexpr double kMaxFloat32Error = 0x1p-16;  // Of a percentage.
+
 // The counters of one stratum and treatment. They end with the weight counters of w.
 enum CellCounter : uint8_t { kCertainRowCount, kSamplingWeight, kWeightCounters };
 constexpr size_t kCellCounterCount = kWeightCounters + kWeightCounterCount;
 
 Totals read_totals(const uint64_t* counters) { return {{counters[0], 0}, {read_weight_sums(counters)}}; }
 
-// Counter 0 has the rows with an imprecise weight. With propensities, the cells and then the histograms follow.
+// The first counters are row counts. With propensities, the cells and then the histograms follow.
+enum RowCounter : uint8_t { kImpreciseRowCount, kTwoDecimalRowCount, kLongerRowCount, kRowCounterCount };
+
 struct CounterLayout {
   size_t stratum_count = 0;
   size_t treatment_count = 0;
 
   [[nodiscard]] size_t get_cell_index(size_t stratum, size_t treatment) const {
-    return 1 + (stratum * treatment_count + treatment) * kCellCounterCount;
+    return kRowCounterCount + (stratum * treatment_count + treatment) * kCellCounterCount;
   }
   [[nodiscard]] size_t get_bin_index(size_t treatment, size_t bin) const {
     return get_cell_index(stratum_count, 0) + (treatment * (kPropensityBinCount + 1) + bin) * kWeightCounterCount;
@@ -88,7 +92,8 @@ class WeightStep final : public SummaryStep {
       const std::scoped_lock lock(mutex);
       summary.least_weight = std::min(summary.least_weight, least_weight);
     };
-    const size_t counter_count = sums.propensity_column ? layout_.get_bin_index(layout_.treatment_count, 0) : 1;
+    const size_t counter_count =
+        sums.propensity_column ? layout_.get_bin_index(layout_.treatment_count, 0) : kRowCounterCount;
     summary.counters = sum_chunk_counters(context_, shard, names, counter_count, count_chunk);
     return summary.encode_summary();
   }
@@ -126,7 +131,7 @@ class WeightStep final : public SummaryStep {
       const double weight = weights.get_value(offset);
       const double propensity = propensities.get_value(offset);
       if (!is_weight_precise(weight, 1) || !is_weight_precise(weight, propensity)) {
-        ++counters[0];
+        ++counters[kImpreciseRowCount];
         least_weight = std::min(least_weight, {weight, rows.begin + offset});
       }
       const size_t stratum = strata.empty() ? 0 : strata[offset];
@@ -137,6 +142,9 @@ class WeightStep final : public SummaryStep {
       cell[kCertainRowCount] += propensity == 1 ? 1 : 0;
       cell[kSamplingWeight] += sampling_weight;
       add_weight_counters(round_weight(weight, propensity).value_or(0), cell + kWeightCounters);
+      const double percentage = 100 * propensity;
+      ++counters[std::abs(percentage - std::round(percentage)) < kMaxFloat32Error ? kTwoDecimalRowCount
+                                                                                  : kLongerRowCount];
       const auto bin = static_cast<size_t>(std::ceil(propensity * kPropensityBinCount));
       add_weight_counters(sampling_weight, &counters.at(layout_.get_bin_index(treatment, bin)));
     }
@@ -175,7 +183,10 @@ std::string describe_miscalibration(const Settings& settings, const CounterLayou
     for (size_t bin = 0; bin <= kPropensityBinCount; ++bin)
       histograms[treatment].push_back(read_totals(&counters.at(layout.get_bin_index(treatment, bin))).sums[0]);
   }
-  const std::optional<Miscalibration> finding = find_miscalibration(histograms, settings.treatment.design_effect);
+  // By chance, a tenth of the cells with three decimals have two.
+  const bool has_two_decimals = 3 * counters[kTwoDecimalRowCount] > counters[kLongerRowCount];
+  const std::optional<Miscalibration> finding =
+      find_miscalibration(histograms, has_two_decimals, settings.treatment.design_effect);
   if (!finding) return "";
   return fmt::format(
       "the rows of treatment {} with a propensity above {:.3f} imply about {:.0f} rows of other treatments with one "
@@ -206,13 +217,14 @@ void WeightValidation::check_decision(const JobContext& context, const ResultEnt
   const Settings& settings = context.job->settings;
   const ByteView sum = SummaryStep::get_sum(decision);
   const auto [least_weight, counters] = merge_summaries({&sum, 1});
-  if (counters.at(0) > 0) {
+  if (counters.at(kImpreciseRowCount) > 0) {
     const RowLocation location = context.dataset->locate_row(least_weight.second);
     throw_invalid_input(
         "cannot validate the input: rounding to multiples of 1/{} would change the weight of {} rows by over 1%, such "
         "as in {} at row_index={}, where {} is {}; {}",
-        kWeightScale, counters[0], location.uri, location.row_index, quote_text(settings.sums->weight_column.value()),
-        format_number(least_weight.first), describe_weight_scaling(settings));
+        kWeightScale, counters[kImpreciseRowCount], location.uri, location.row_index,
+        quote_text(settings.sums->weight_column.value()), format_number(least_weight.first),
+        describe_weight_scaling(settings));
   }
   if (!checks_propensities || !settings.sums->propensity_column) return;
   const std::string column = quote_text(*settings.sums->propensity_column);

@@ -7,8 +7,6 @@
 namespace exactsplit {
 namespace {
 
-// A cell with two decimals is less than this many bins from the true probability.
-constexpr int kToleranceBinCount = 3;
 constexpr int kBinCount = kPropensityBinCount;
 constexpr int kMaxSquaredZScore = 40;
 
@@ -50,7 +48,8 @@ std::vector<WeightTotal> accumulate_other_treatments(std::span<const PropensityH
 }  // namespace
 
 std::optional<Miscalibration> find_miscalibration(std::span<const PropensityHistogram> histograms,
-                                                  const Rational& design_effect) {
+                                                  bool has_two_decimals, const Rational& design_effect) {
+  const int tolerance = has_two_decimals ? 3 : 1;  // A cell is less than this many bins from the true probability.
   std::optional<Miscalibration> finding;
   Rational max_squared_z_score = kMaxSquaredZScore * design_effect;
   for (uint32_t treatment = 0; treatment < histograms.size(); ++treatment) {
@@ -71,11 +70,11 @@ std::optional<Miscalibration> find_miscalibration(std::span<const PropensityHist
         max_squared_z_score = squared_z_score;
         finding = {treatment, static_cast<double>(bin - 1) / kBinCount, implied.sum.get_d(), observed.sum.get_d()};
       };
-      least_implied.add_bin(sums, compute_odds(bin + kToleranceBinCount));
-      compare_totals(least_implied, others[std::min(kBinCount, kBinCount - bin + 2 * kToleranceBinCount + 2)], true);
+      least_implied.add_bin(sums, compute_odds(bin + tolerance));
+      compare_totals(least_implied, others[std::min(kBinCount, kBinCount - bin + 2 * tolerance + 2)], true);
       if (!is_two_sided) continue;
-      most_implied.add_bin(sums, compute_odds(bin - 1 - kToleranceBinCount));
-      compare_totals(most_implied, others[std::max(0, kBinCount - bin - 2 * kToleranceBinCount)], false);
+      most_implied.add_bin(sums, compute_odds(bin - 1 - tolerance));
+      compare_totals(most_implied, others[std::max(0, kBinCount - bin - 2 * tolerance)], false);
     }
   }
   return finding;

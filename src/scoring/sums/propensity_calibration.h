@@ -27,7 +27,8 @@ struct Miscalibration {
 };
 
 // Returns the greatest contradiction, if any exceeds sampling noise. `histograms` are by treatment.
+// `has_two_decimals`: whether many cells may have been rounded to two decimals.
 std::optional<Miscalibration> find_miscalibration(std::span<const PropensityHistogram> histograms,
-                                                  const Rational& design_effect);
+                                                  bool has_two_decimals, const Rational& design_effect);
 
 }  // namespace exactsplit
