@@ -21,6 +21,8 @@ docs/budgets.md defines the result. Only the design below was built; the alterna
 
 ## The gap
 
+This is the local search of format 2. Format 3 adds an [exact search](exact-budgets.md).
+
 `bench/budget_gap.py --seeds 50` enumerates random problems with three treatments. The loss is against the optimum.
 
 | Leaves | Selections | Limits | Optimal | Mean loss | Greatest loss | Mean gap to the bound |

@@ -222,3 +222,20 @@ def test_true_propensities_pass_in_group_without_its_very_rare_treatment(cluster
 def test_true_propensities_pass_if_part_of_a_group_lacks_its_rare_treatment(cluster, tmp_path):
     is_rare = np.arange(20_000) < 1400
     cluster.compute_policy(write_rare_treatment_job(tmp_path, is_rare, np.where(is_rare, 0.001, 0.5)))
+
+
+@pytest.mark.parametrize(
+    "has_weights",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="shares count the remaining rows"))],
+)
+def test_value_stands_for_all_customers_after_a_logged_treatment_was_removed(cluster, tmp_path, has_weights):
+    """The offer earns 100 in half of the customers. There, 80% got a third treatment, and elsewhere none did."""
+    is_responsive = RISKS > 0.5
+    rows = create_rows().assign(income=is_responsive * 1, p=np.where(is_responsive, 0.1, 0.5))
+    rows["profit"] = np.where(is_responsive, 100, -10) * (rows.offer == "mail")
+    job = LOGGED_JOB | {"tree": {"max_depth": 1}}
+    if has_weights:
+        rows, job = rows.assign(p=0.5, weight=np.where(is_responsive, 5, 1)), job | {"weight_column": "weight"}
+    policy_path = train_policy(cluster, tmp_path, job, rows[~is_responsive | (rows.index % 5 == 0)])
+    value = read_json("evaluate", policy_path, tmp_path / "data", *cluster.arguments)["value"]["policy_minus_control"]
+    assert value["lower"] < 50 < value["upper"]
