@@ -14,6 +14,7 @@ From reading each step of each job kind:
 |---|---|---|
 | `edge lookup` | The owner's cache | The later steps differ: a wrong policy or a failed job |
 | `blocks` of `prepare` | The blocks on the disks and in the archive | Only the reported byte counts. The later steps are the same |
+| The count of training rows of `evaluate` | The shards, because it counts those that refuse | None found. It has one entry |
 | `claim` of `apply` | The output directory, in which the first claim wins | None found |
 | `sample`, `guess`, passes, cutoffs, `freeze` | The first plan's cluster shape, which is part of the lineage | None |
 | Steps with cached parts or known results | Nothing, if the cache keys are right | None |
