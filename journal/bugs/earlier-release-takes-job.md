@@ -6,7 +6,8 @@
 
 **Cause.** It skips the version marker that it writes itself. A failed put of that marker was also ignored.
 
-**Fix.** The marker has another name and object version 4. If it cannot be stored, the record gets that version. My first fix failed the submission instead, which two fault tests rightly rejected.
+**Fix.** The marker has another name and object version 4. If it cannot be stored, the record gets that version. My first fix failed the submission instead, which two fault tests rightly rejected. My second gave up after one failure, so a restore during a submission
+hid that job from 0.6.0, which `test_random_restores.py` noticed. It now takes two failures while the store can be read.
 
 **Test.** `test_earlier_release_leaves_job_unfinished`, and `test_record_blocks_earlier_releases_if_the_version_marker_is_denied`.
 

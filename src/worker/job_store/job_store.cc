@@ -93,20 +93,27 @@ void check_same_request(const JobRecord& record, const JobRecord& stored) {
 
 // A worker of an earlier release would refuse the job, or run it by its own rules. It waits instead if an object that
 // it reads first has a later version: the pin for release 0.4, and a crash record for 0.5 and 0.6.
-// Returns false if the store does not take those objects.
+// Returns false if the store rejects those objects twice while it can be read, as under a policy that denies their
+// keys.
 bool block_earlier_releases(Store& store, const std::string& job_id, uint64_t record_checksum) {
-  try {
-    run_concurrently(
-        [&] { store.put_unconfirmed(get_pin_key({.id = job_id, .checksum = record_checksum}), encode_object("", 2)); },
-        [&] {
-          store.put_unconfirmed(get_version_marker_key(job_id, record_checksum), encode_object("", kBlockingVersion));
-        });
-    return true;
-  } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kUnavailable) throw;
-    log_debug(job_id, "cannot store the version markers: {}", error.what());
-    return false;
+  constexpr int kAttemptCount = 2;
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    try {
+      run_concurrently(
+          [&] {
+            store.put_unconfirmed(get_pin_key({.id = job_id, .checksum = record_checksum}), encode_object("", 2));
+          },
+          [&] {
+            store.put_unconfirmed(get_version_marker_key(job_id, record_checksum), encode_object("", kBlockingVersion));
+          });
+      return true;
+    } catch (const Error& error) {
+      if (error.get_kind() != ErrorKind::kUnavailable) throw;
+      log_debug(job_id, "cannot store the version markers: {}", error.what());
+    }
+    store.check_readable();
   }
+  return false;
 }
 
 }  // namespace
