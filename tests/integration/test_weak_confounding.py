@@ -27,6 +27,13 @@ def test_refuses_ramp_up_from_40_to_60_percent(cluster, tmp_path, template, row_
     check_evaluations(cluster, write_rows(tmp_path, JOB, rows, values=list(range(1 + offer_count))), 'column "id"')
 
 
+def test_refuses_ramp_up_of_many_offers_with_weights(cluster, tmp_path):
+    progress = np.linspace(0, 1, 12_000)
+    rows = create_rows(0.35 + 0.3 * progress, 0.1 + 0.6 * progress).assign(id=ROW_INDICES)
+    rows["offer"] *= np.random.default_rng(1).integers(1, 13, len(rows))
+    check_evaluations(cluster, write_rows(tmp_path, JOB, rows, "weights", values=list(range(13))), 'column "id"')
+
+
 @mark_as_missed("Undeclared texts have no weekdays")
 def test_refuses_allocation_by_weekday_of_undeclared_text(cluster, tmp_path):
     times = create_times(4000)

@@ -164,7 +164,19 @@ bool are_weights_unbalanced(const Settings& settings, const std::vector<Totals>&
       if (count_rows(group.counts) > 0) visit(stratum.compact_totals(group));
     }
   };
-  return compute_propensity_excess(settings, stratum.compact_totals(root), visit_groups).has_value();
+  if (compute_propensity_excess(settings, stratum.compact_totals(root), visit_groups)) return true;
+  // As in compute_allocation_excess. Propensities would give the pooled treatments another share.
+  if (settings.sums->propensity_column || stratum.treatments.size() == 2) return false;
+  std::vector<Totals> pooled_groups;
+  for (const Totals& group : groups) {
+    Totals& pooled = pooled_groups.emplace_back(ClassCounts(count_classes(2)), SumVector(2));
+    for (size_t treatment = 0; treatment < group.sums.size(); ++treatment) {
+      const size_t arm = std::min<size_t>(treatment, 1);
+      pooled.counts[get_class_index(arm, kNegativeLabel)] += count_treatment_rows(group.counts, treatment);
+      pooled.sums[arm] += group.sums[treatment];
+    }
+  }
+  return are_weights_unbalanced(settings, pooled_groups);
 }
 
 void throw_unbalanced_weights(const Settings& settings, std::string_view grouping, std::string_view advice) {
