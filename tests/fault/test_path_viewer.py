@@ -98,6 +98,20 @@ def test_job_runs_although_no_worker_has_all_volumes(deployment, job):
     assert process.stdout == worker.run_job(job).decode()
 
 
+def test_truncated_file_that_a_peer_inspects_is_refused(deployment):
+    (client_directory := deployment.directory / "client/mount").mkdir(parents=True)
+    workers = []
+    for name, text in {"a.csv": "y,x\n1,10\n", "b.csv": "y,x\n0,2"}.items():
+        (directory := deployment.directory / name / "mount").mkdir(parents=True)
+        (client_directory / name).write_text(text)
+        (directory / name).symlink_to(client_directory / name)
+        workers.append(start_on_machine(deployment, directory))
+    job = {"input": {"paths": [MOUNT_PATH]}, "label": {"column": "y"}, "min_treatment_rows": 1}
+    for worker in workers:
+        process = run_client(deployment, client_directory, worker, job, exit_code=2)
+        assert 'b.csv": it lacks the final line end' in process.stderr
+
+
 def test_job_waits_for_the_stopped_holder_of_a_volume_and_names_its_file(deployment, job):
     worker = start_with_volumes(deployment, job, [0, 1], "empty_directory")
     directory = create_machine(deployment, job, [0, 1, 2])

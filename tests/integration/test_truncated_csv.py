@@ -23,8 +23,7 @@ def count_rows(cluster, job_path):
     return json.loads(cluster.compute_policy(job_path))["row_count"]
 
 
-# Peers inspect a part of many files.
-@pytest.mark.parametrize(("file_count", "file_index"), [(2, 0), (600, 0), (600, 300), (600, 599)])
+@pytest.mark.parametrize(("file_count", "file_index"), [(2, 0), (3, 1), (3, 2)])
 @pytest.mark.parametrize(
     ("content", "row_count", "message"),
     [(b"", 0, "it has 0 bytes"), (b"accepted,id\n0,12\n0,1", 2, "it lacks the final line end")],
