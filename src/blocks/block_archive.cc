@@ -8,8 +8,11 @@
 #include <utility>
 
 #include "blocks/segment_format.h"
+#include "common/file.h"
 #include "common/hash.h"
 #include "input/io/read_statistics.h"
+#include "input/paths/confined_directory.h"
+#include "store/object_format.h"
 
 namespace exactsplit {
 namespace {
@@ -32,6 +35,20 @@ std::string get_object_name(std::span<const BlockKey> keys) {
   uint64_t checksum = 0;
   for (const BlockKey& key : keys) checksum += hash_key_part(key.column);
   return fmt::format("{}{:016x}", get_group_prefix(keys.front()), checksum);
+}
+
+// Writes the file that Store::overwrite would.
+void write_confined_object(const PathScope& scope, const std::filesystem::path& path, ByteView object) {
+  const ConfinedDirectory directory(scope, path.parent_path(), ConfinedDirectory::Creation::kIfAbsent);
+  if (const int error_number = directory.get_error_number()) {
+    throw_unavailable("cannot create directory {:?}: {}", path.parent_path().string(),
+                      std::generic_category().message(error_number));
+  }
+  try {
+    replace_file(directory.get_path() / path.filename(), encode_object(object), {.is_durable = false});
+  } catch (const Error& error) {
+    throw directory.translate_error(error);
+  }
 }
 
 bool is_ready(const auto& future, std::chrono::seconds timeout = {}) {
@@ -201,12 +218,17 @@ bool BlockArchive::contains_object(std::span<const BlockKey> keys) {
   return is_ready(listing, kRequestTimeout) && !remote_->find_names(get_object_name(keys)).empty();
 }
 
-std::function<void()> BlockArchive::create_upload(std::span<const ArchivedBlock> blocks) {
+std::function<void()> BlockArchive::create_upload(std::span<const ArchivedBlock> blocks,
+                                                  std::shared_ptr<const PathScope> scope) {
   std::vector<BlockKey> keys;
   for (const ArchivedBlock& block : blocks) keys.push_back(block.key);
-  return [remote = remote_, name = get_object_name(keys),
+  return [remote = remote_, name = get_object_name(keys), scope = std::move(scope),
           object = std::make_shared<const Bytes>(encode_block_object(blocks))] {
-    remote->store->overwrite(name, *object);
+    if (scope && parse_store_directory(remote->uri)) {
+      write_confined_object(*scope, std::filesystem::path(remote->uri) / name, *object);
+    } else {
+      remote->store->overwrite(name, *object);
+    }
     const std::lock_guard names_lock(remote->mutex);
     remote->names.insert(name);
   };

@@ -20,6 +20,8 @@
 
 namespace exactsplit {
 
+class PathScope;
+
 struct ArchivedBlock {
   BlockKey key;
   ByteView content;
@@ -48,8 +50,10 @@ class BlockArchive {
 
   // Returns whether an object has exactly `keys`, which share their stripe and group, and has not failed a read.
   [[nodiscard]] bool contains_object(std::span<const BlockKey> keys);
-  // Returns a function that writes that object, owns its data, and throws as Store::overwrite does.
-  [[nodiscard]] std::function<void()> create_upload(std::span<const ArchivedBlock> blocks);
+  // Returns a function that writes that object, owns its data, and throws as Store::overwrite does. With a `scope`,
+  // it writes only below the output prefixes, and throws as PathScope does.
+  [[nodiscard]] std::function<void()> create_upload(std::span<const ArchivedBlock> blocks,
+                                                    std::shared_ptr<const PathScope> scope = nullptr);
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -68,6 +68,12 @@ std::vector<std::string> list_traversed_paths(std::string_view uri) {
 
 bool is_on_file_system(std::string_view uri) { return uri.starts_with('/') || is_local_uri(uri); }
 
+// Returns the path without links of the open file, or an empty one.
+fs::path find_location(int descriptor) {
+  std::error_code error;
+  return fs::read_symlink(get_descriptor_path(descriptor), error);
+}
+
 }  // namespace
 
 std::string normalize_prefix(std::string_view prefix) {
@@ -129,9 +135,20 @@ void PathScope::check_output(const std::string& uri) const {
 }
 
 void PathScope::check_opened_input(const std::string& uri, int descriptor) const {
-  std::error_code error;
-  if (!contains_location(fs::read_symlink(get_descriptor_path(descriptor), error), input_prefixes_))
+  if (!contains_location(find_location(descriptor), input_prefixes_))
     throw_outside_prefixes(uri, "input", input_prefixes_);
+}
+
+void PathScope::check_opened_output(const std::string& uri, int descriptor) const {
+  if (!contains_location(find_location(descriptor), output_prefixes_))
+    throw_outside_prefixes(uri, "output", output_prefixes_);
+}
+
+void PathScope::check_new_directory(const std::string& uri, int descriptor, const std::string& name) const {
+  const std::string location = find_location(descriptor) / name;
+  const auto is_descendant = [&](const std::string& prefix) { return prefix.starts_with(location + '/'); };
+  if (!contains_location(location, output_prefixes_) && std::ranges::none_of(output_prefixes_, is_descendant))
+    throw_outside_prefixes(uri, "output", output_prefixes_);
 }
 
 bool PathScope::contains_uri(const std::string& uri, std::span<const std::string> prefixes) const {

@@ -38,6 +38,9 @@ class PathScope {
 
   // Checks the file that `descriptor` has opened for `uri`, so a link that was replaced meanwhile has no effect.
   void check_opened_input(const std::string& uri, int descriptor) const;
+  void check_opened_output(const std::string& uri, int descriptor) const;
+  // Checks that the entry `name` of the open directory `descriptor` is inside, or is an ancestor of an output prefix.
+  void check_new_directory(const std::string& uri, int descriptor, const std::string& name) const;
 
  private:
   [[nodiscard]] bool contains_uri(const std::string& uri, std::span<const std::string> prefixes) const;

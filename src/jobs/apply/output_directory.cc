@@ -12,7 +12,6 @@
 #include "common/file.h"
 #include "common/hash.h"
 #include "input/paths/file_uri.h"
-#include "input/paths/path_scope.h"
 #include "jobs/apply/output_timeout.h"
 #include "jobs/apply/part_comparison.h"
 #include "store/missing_bucket_error.h"
@@ -87,14 +86,17 @@ int try_create_directories(const fs::path& path) {
 }
 
 // Waiting would not make an invalid path writable, so this refuses what a later write reports as unavailable.
+[[noreturn]] void throw_directory_error(const fs::path& directory, int error_number, const Volume& volume) {
+  throw Error(is_retryable(error_number, volume) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
+              fmt::format("cannot write to directory {}: {}", quote_text(directory.string()),
+                          std::generic_category().message(error_number)));
+}
+
 void create_writable_directory(const fs::path& directory, const Volume& volume) {
   revalidate_ancestors(directory);
-  std::error_code error(try_create_directories(directory), std::generic_category());
-  if (!error && ::access(directory.c_str(), R_OK | W_OK | X_OK) != 0) error.assign(errno, std::generic_category());
-  if (error) {
-    throw Error(is_retryable(error.value(), volume) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
-                fmt::format("cannot write to directory {}: {}", quote_text(directory.string()), error.message()));
-  }
+  if (const int error_number = try_create_directories(directory))
+    throw_directory_error(directory, error_number, volume);
+  if (::access(directory.c_str(), R_OK | W_OK | X_OK) != 0) throw_directory_error(directory, errno, volume);
   check_file_creation(directory);
   create_directories_durably(directory);
 }
@@ -133,19 +135,18 @@ OutputDirectory::OutputDirectory(InputStorage storage, std::string uri, OutputId
 }
 
 template <typename Function>
-auto OutputDirectory::run_operation(std::chrono::milliseconds timeout, Function operation) const {
+auto OutputDirectory::run_operation(std::chrono::milliseconds timeout, Function operation,
+                                    ConfinedDirectory::Creation creation) const {
   using Result = std::invoke_result_t<Function, const OutputDirectory&>;
   try {
     if constexpr (std::is_void_v<Result>) {
-      run_output_operation(prefix_, timeout, [output = *this, operation = std::move(operation)] {
-        output.check_scope();
-        operation(output);
+      run_output_operation(prefix_, timeout, [output = *this, operation = std::move(operation), creation] {
+        output.run_in_scope(creation, std::cref(operation));
       });
     } else {
       const auto result = std::make_shared<Result>();
-      run_output_operation(prefix_, timeout, [output = *this, operation = std::move(operation), result] {
-        output.check_scope();
-        *result = std::invoke(operation, output);
+      run_output_operation(prefix_, timeout, [output = *this, operation = std::move(operation), creation, result] {
+        output.run_in_scope(creation, [&](const OutputDirectory& scoped) { *result = std::invoke(operation, scoped); });
       });
       return Result(std::move(*result));
     }
@@ -160,7 +161,7 @@ auto OutputDirectory::run_operation(std::chrono::milliseconds timeout, Function 
 }
 
 uint64_t OutputDirectory::claim_directory() const {
-  return run_operation(kOperationTimeout, &OutputDirectory::store_identity);
+  return run_operation(kOperationTimeout, &OutputDirectory::store_identity, ConfinedDirectory::Creation::kIfAbsent);
 }
 
 std::optional<OutputIdentity> OutputDirectory::find_unused_claim() const {
@@ -186,7 +187,7 @@ void OutputDirectory::write_part(size_t part_index, Bytes bytes) const {
 OutputIdentity OutputDirectory::check_parts(size_t part_count) const {
   auto [identity, names] = run_operation(kOperationTimeout, [](const OutputDirectory& output) {
     OutputIdentity stored = output.check_identity();
-    if (!output.is_s3()) revalidate_ancestors(output.prefix_);
+    if (!output.is_s3()) revalidate_ancestors(output.get_file_path());
     return std::pair(std::move(stored), output.list_names());
   });
   std::erase_if(names, [](const std::string& name) { return name.starts_with('_') || name.starts_with('.'); });
@@ -242,7 +243,7 @@ std::string OutputDirectory::compute_file_system_id() const {
 void OutputDirectory::check_ancestor_inodes(const std::vector<std::string>& expected_inodes) const {
   if (expected_inodes.empty()) return;
   run_operation(kOperationTimeout, [expected_inodes](const OutputDirectory& output) {
-    if (std::error_code error; !fs::is_empty(output.prefix_, error) && !error) return;
+    if (std::error_code error; !fs::is_empty(output.get_file_path(), error) && !error) return;
     const std::vector<std::string> inodes = exactsplit::list_ancestor_inodes(output.prefix_);
     // The roots of all local file systems of a type have the same inode number.
     const bool is_local_root = inodes.size() == 1 && !is_network_file_system(find_existing_ancestor(output.prefix_));
@@ -256,12 +257,12 @@ void OutputDirectory::check_ancestor_inodes(const std::vector<std::string>& expe
 
 uint64_t OutputDirectory::store_identity() const {
   const auto create_identity = [this, bytes = encode_identity(identity_)] {
-    if (!is_s3()) return create_file_if_absent(prefix_ + kIdentityName, bytes);
+    if (!is_s3()) return create_file_if_absent(get_file_path(kIdentityName), bytes);
     return storage_.get_s3_client().put_object_if_absent(parse_s3_uri(prefix_ + kIdentityName), bytes);
   };
   if (!is_s3()) {
     check_volume();
-    create_writable_directory(prefix_, volume_);
+    create_writable_directory(get_file_path(), volume_);
   }
   if (const std::set<std::string> names = list_names(); std::ranges::all_of(names, is_temporary_name)) {
     for (const std::string& name : names) remove_object(name);
@@ -285,9 +286,9 @@ uint64_t OutputDirectory::store_identity() const {
 std::optional<std::pair<OutputIdentity, Bytes>> OutputDirectory::read_summary() const {
   // No worker has written to a path that a claim refuses. ENOENT may be cached, which read_identity handles. EPERM
   // hides existing files too.
-  if (const std::string path = prefix_ + kIdentityName; !is_s3() && ::access(path.c_str(), R_OK) != 0 &&
-                                                        errno != ENOENT &&
-                                                        !is_retryable(errno == EPERM ? EACCES : errno, volume_)) {
+  if (const std::string path = get_file_path(kIdentityName); !is_s3() && ::access(path.c_str(), R_OK) != 0 &&
+                                                             errno != ENOENT &&
+                                                             !is_retryable(errno == EPERM ? EACCES : errno, volume_)) {
     check_volume();  // The path may be invalid only on a worker that lacks the volume.
     return std::nullopt;
   }
@@ -319,9 +320,9 @@ std::optional<OutputIdentity> OutputDirectory::read_identity() const {
 }
 
 std::optional<OutputIdentity> OutputDirectory::read_unused_claim() const {
-  const std::string path = prefix_ + kIdentityName;
+  const std::string path = get_file_path(kIdentityName);
   const bool is_accessible =
-      is_s3() || (::access(path.c_str(), R_OK) == 0 && ::access(prefix_.c_str(), R_OK | W_OK) == 0);
+      is_s3() || (::access(path.c_str(), R_OK) == 0 && ::access(get_file_path().c_str(), R_OK | W_OK) == 0);
   if (!is_accessible && !is_retryable(errno, volume_)) return std::nullopt;
   std::set<std::string> names = list_names();
   names.erase(kIdentityName);
@@ -349,9 +350,29 @@ OutputIdentity OutputDirectory::check_identity() const {
       quote_text(prefix_), kIdentityName);
 }
 
-// A link may have replaced the directory since the submission.
-void OutputDirectory::check_scope() const {
+void OutputDirectory::run_in_scope(ConfinedDirectory::Creation creation,
+                                   const std::function<void(const OutputDirectory&)>& operation) const {
   if (storage_.scope) storage_.scope->check_output(prefix_);
+  if (!storage_.scope || is_s3()) return operation(*this);
+  const bool may_create = creation == ConfinedDirectory::Creation::kIfAbsent;
+  if (may_create) check_volume();
+  revalidate_ancestors(prefix_);
+  const ConfinedDirectory directory(*storage_.scope, prefix_, creation);
+  if (const int error_number = directory.get_error_number();
+      error_number != 0 && (may_create || is_retryable(error_number == EPERM ? EACCES : error_number, volume_))) {
+    throw_directory_error(prefix_, error_number == EPERM && !may_create ? EACCES : error_number, volume_);
+  }
+  OutputDirectory confined_output = *this;
+  confined_output.confined_directory_ = &directory;
+  try {
+    operation(confined_output);
+  } catch (const Error& error) {
+    throw directory.translate_error(error);
+  }
+}
+
+std::string OutputDirectory::get_file_path(const std::string& name) const {
+  return (confined_directory_ != nullptr ? confined_directory_->get_path() : prefix_) + name;
 }
 
 void OutputDirectory::check_volume() const {
@@ -368,8 +389,9 @@ void OutputDirectory::check_writable(const std::string& name) const {
 
 void OutputDirectory::write_file(const std::string& name, ByteView bytes) const {
   check_identity();
-  const bool is_created = is_s3() ? !has_s3_object(name) && publish_file(stage_file(name, bytes), name)
-                                  : create_file_if_absent(prefix_ + name, bytes, {}, [&] { check_writable(name); });
+  const bool is_created = is_s3()
+                              ? !has_s3_object(name) && publish_file(stage_file(name, bytes), name)
+                              : create_file_if_absent(get_file_path(name), bytes, {}, [&] { check_writable(name); });
   if (!is_created) check_existing_file(name, bytes);
 }
 
@@ -385,7 +407,7 @@ std::string OutputDirectory::stage_file(const std::string& name, ByteView bytes)
   if (is_s3()) {
     storage_.get_s3_client().put_object(parse_s3_uri(prefix_ + temporary_name), bytes);
   } else {
-    replace_file(prefix_ + temporary_name, bytes);
+    replace_file(get_file_path(temporary_name), bytes);
   }
   return temporary_name;
 }
@@ -399,8 +421,8 @@ bool OutputDirectory::publish_file(const std::string& temporary_name, const std:
   }
   bool is_created = true;
   if (!is_s3()) {
-    is_created = link_if_absent(prefix_ + temporary_name, prefix_ + name);
-    sync_parent_directory(prefix_ + name);
+    is_created = link_if_absent(get_file_path(temporary_name), get_file_path(name));
+    sync_parent_directory(get_file_path(name));
   } else {
     overwrite_file(temporary_name, name);
   }
@@ -409,8 +431,8 @@ bool OutputDirectory::publish_file(const std::string& temporary_name, const std:
 }
 
 void OutputDirectory::overwrite_file(const std::string& temporary_name, const std::string& name) const {
-  const std::string source = prefix_ + temporary_name;
-  const std::string destination = prefix_ + name;
+  const std::string source = get_file_path(temporary_name);
+  const std::string destination = get_file_path(name);
   if (is_s3()) {
     if (storage_.get_s3_client().copy_object(parse_s3_uri(source), parse_s3_uri(destination))) return;
   } else {
@@ -436,7 +458,7 @@ std::set<std::string> OutputDirectory::list_names(const std::string& name_prefix
     return names;
   }
   std::error_code error;
-  for (fs::directory_iterator entry(prefix_, error); !error && entry != fs::directory_iterator();
+  for (fs::directory_iterator entry(get_file_path(), error); !error && entry != fs::directory_iterator();
        entry.increment(error))
     names.insert(entry->path().filename());
   if (error) throw_unavailable("cannot list the directory: {}", error.message());
@@ -446,14 +468,17 @@ std::set<std::string> OutputDirectory::list_names(const std::string& name_prefix
 
 std::optional<Bytes> OutputDirectory::read_object(const std::string& name) const {
   if (is_s3()) return storage_.get_s3_client().get_object(parse_s3_uri(prefix_ + name));
-  if (std::optional<Bytes> bytes = read_file(prefix_ + name)) return bytes;
-  revalidate_ancestors(prefix_);
-  return read_file(prefix_ + name);
+  const auto read_entry = [&] {
+    return confined_directory_ != nullptr ? confined_directory_->read_entry(name) : read_file(prefix_ + name);
+  };
+  if (std::optional<Bytes> bytes = read_entry()) return bytes;
+  revalidate_ancestors(get_file_path());
+  return read_entry();
 }
 
 void OutputDirectory::remove_object(const std::string& name) const {
   if (is_s3()) return storage_.get_s3_client().delete_object(parse_s3_uri(prefix_ + name));
-  const std::string path = prefix_ + name;
+  const std::string path = get_file_path(name);
   if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw_entry_error("remove", path, volume_);
 }
 

@@ -11,6 +11,7 @@
 #include "common/bytes.h"
 #include "common/mount.h"
 #include "input/io/input_storage.h"
+#include "input/paths/confined_directory.h"
 
 namespace exactsplit {
 
@@ -86,9 +87,15 @@ class OutputDirectory {
  private:
   // Returns the result of `operation` on a copy of this object, as run_output_operation does. Errors name the output.
   template <typename Function>
-  auto run_operation(std::chrono::milliseconds timeout, Function operation) const;
+  auto run_operation(std::chrono::milliseconds timeout, Function operation,
+                     ConfinedDirectory::Creation creation = ConfinedDirectory::Creation::kNever) const;
 
   // The remaining methods have no timeout.
+  // Calls `operation` with this object, or under a token's scope with a copy that has confined_directory_.
+  void run_in_scope(ConfinedDirectory::Creation creation,
+                    const std::function<void(const OutputDirectory&)>& operation) const;
+  // Returns the path for the system calls on the file `name`, or on the directory.
+  [[nodiscard]] std::string get_file_path(const std::string& name = "") const;
   [[nodiscard]] uint64_t store_identity() const;
   [[nodiscard]] std::optional<std::pair<OutputIdentity, Bytes>> read_summary() const;
   // Returns nothing if _JOB is absent or malformed.
@@ -97,7 +104,6 @@ class OutputDirectory {
   // Replaces _JOB if read_unused_claim gives `expected`. It first removes the temporary files of other writers, so
   // their delayed writes fail.
   void replace_identity(const OutputIdentity& expected, const OutputIdentity& replacement) const;
-  void check_scope() const;
   void check_volume() const;
   void check_writable(const std::string& name) const;
   // Returns the content of _JOB.
@@ -121,6 +127,7 @@ class OutputDirectory {
   std::string prefix_;  // Ends in '/'.
   OutputIdentity identity_;
   Volume volume_;
+  const ConfinedDirectory* confined_directory_ = nullptr;  // Set only during run_in_scope.
 };
 
 // Returns whether `error` is an I/O error of an OutputDirectory. Its message names the output.

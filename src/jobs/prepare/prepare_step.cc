@@ -178,7 +178,7 @@ class PrepareBuilder final : public PartialBuilder {
         blocks.push_back({block->key, {block->content->get_span<char>().data(), block->content->size()}});
         totals_.uploaded_bytes += block->content->size();
       }
-      uploads.push_back(archive_->create_upload(blocks));
+      uploads.push_back(archive_->create_upload(blocks, source_.get_context().dataset->get_storage().scope));
     }
     uploads_ =
         std::async(std::launch::async | std::launch::deferred, run_output_operation, archive_uri_, kUploadTimeout,

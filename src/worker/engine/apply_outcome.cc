@@ -2,6 +2,7 @@
 
 #include "cache/memory_limit.h"
 #include "common/error_json.h"
+#include "input/io/input_path.h"
 #include "jobs/apply/apply_program.h"
 #include "jobs/apply/legacy_request.h"
 #include "jobs/apply/output_commit.h"
@@ -78,11 +79,11 @@ Outcome resolve_outcome(Store& store, const InputStorage& storage, JobStore& job
                         Outcome outcome, const RecordLoader& load_record, const InventoryBuilder& build_inventory,
                         bool requires_output) {
   if (!get_program_traits(record.kind).writes_output || outcome.state == OutcomeState::kSucceeded) return outcome;
-  const OutputCommit commit(store, storage, record.id, record.checksum, record.parameters.at("output"),
-                            [&](const std::string& request_digest, const Bytes& summary) {
-                              return matches_legacy_output(store, job_store, record, load_record, build_inventory,
-                                                           request_digest, summary);
-                            });
+  const OutputCommit commit(
+      store, confine_storage(storage, record.input_prefixes, record.output_prefixes), record.id, record.checksum,
+      record.parameters.at("output"), [&](const std::string& request_digest, const Bytes& summary) {
+        return matches_legacy_output(store, job_store, record, load_record, build_inventory, request_digest, summary);
+      });
   OutputCommit::Decision decision;
   try {
     decision = commit.abort_output(
@@ -110,7 +111,8 @@ Outcome resolve_outcome(Store& store, const InputStorage& storage, JobStore& job
 void check_legacy_inventory(Store& store, const InputStorage& storage, JobStore& job_store,
                             const std::shared_ptr<const JobRecord>& record, const std::string& inventory_digest) {
   if (!get_program_traits(record->kind).writes_output || !record->release.empty()) return;
-  const OutputCommit commit(store, storage, record->id, record->checksum, record->parameters.at("output"),
+  const OutputCommit commit(store, confine_storage(storage, record->input_prefixes, record->output_prefixes),
+                            record->id, record->checksum, record->parameters.at("output"),
                             [&](const std::string& request_digest, const Bytes& summary) {
                               return matches_legacy_output(
                                   store, job_store, *record, [&] { return record; },
