@@ -218,9 +218,7 @@ class Client(AdministrationCommands):
 
     def discover_workers(self) -> list[str]:
         """Returns the addresses of the live workers, and keeps them as alternatives for later requests."""
-        addresses = [worker["address"] for worker in self._transport.request_json("/v1/workers")["workers"]]
-        self._transport.add_addresses(addresses)
-        return addresses
+        return self._transport.discover_workers()
 
     def _submit_request(
         self, job: JobArgument, request_id: str | None, worker_count: int, priority: Priority, **members: Any

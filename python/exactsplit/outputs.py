@@ -2,6 +2,7 @@
 
 import fnmatch
 import itertools
+import json
 import os
 import re
 import shutil
@@ -15,7 +16,11 @@ from .errors import RefusedError
 from .jobs import URI_PATTERN, JobArgument, PathArgument
 
 DESCRIPTOR_PREFIXES = ("/dev/std", "/dev/fd/", "/proc/self/fd/")
+DATA_NAME_PATTERN = re.compile(
+    r".+\.(parquet|csv|tsv)(\.(gz|bz2|zst|lz4|br|gzip|zstd|lzo|brotli|snappy|deflate|xz|zip))?", re.IGNORECASE
+)
 LOCAL_SCHEME = "local://"
+MAX_JOB_BYTES = 16 << 20
 NULL_PARTITIONS = ("_NULL_", "__HIVE_DEFAULT_PARTITION__")
 OBJECT_MAGIC = b"exactsplit-object "
 WILDCARD_PATTERN = re.compile(r"[*?\[]")
@@ -90,11 +95,13 @@ def list_input_paths(
 
 
 def check_output_path(output_path: PathArgument, input_paths: Sequence[str]) -> None:
-    """Raises RefusedError if `output_path` is one of `input_paths`, or if a listing of one would include it."""
+    """Raises RefusedError if `output_path` is in a table, or is or would become part of one of `input_paths`."""
     output = Path(os.path.realpath(output_path))
     for input_path in input_paths:
         if _is_listed(output, input_path):
             raise RefusedError(f"cannot write {output_path}: it is, or would become, part of the input {input_path!r}")
+    if any(map(_is_table_directory, output.parents)):
+        raise RefusedError(f"cannot write {output_path}: it is inside a Delta or Iceberg table")
 
 
 def parse_path_options(options: Sequence[str], names: Collection[str]) -> dict[str, str]:
@@ -191,6 +198,46 @@ def _is_listed(output: Path, input_path: str) -> bool:
     return False
 
 
+def _is_table_directory(directory: Path) -> bool:
+    try:
+        names = os.listdir(directory / "metadata")
+    except OSError:
+        names = []
+    return os.path.isdir(directory / "_delta_log") or any(
+        name.endswith((".metadata.json", ".metadata.json.gz")) for name in names
+    )
+
+
+def _parse_json(text: bytes) -> Any:
+    try:
+        return json.loads(text)
+    except (RecursionError, ValueError):
+        return None
+
+
+def _find_protected_type(path: Path) -> str | None:
+    """Returns what the file is, if an output must not replace it, whichever job it belongs to."""
+    if not path.is_file() or path.stat().st_size == 0:
+        return None
+    content = b""
+    if os.access(path, os.R_OK):
+        with path.open("rb") as file:
+            content = file.read(MAX_JOB_BYTES)
+    if content.startswith(OBJECT_MAGIC):
+        return "an object of a store"
+    first_line, *remainder = re.split(rb"[\r\n]", content, maxsplit=1)
+    match _parse_json(first_line), _parse_json(content):
+        case {"token": _}, _:
+            return "a credentials file"
+        case _, {"input": {"paths": _}}:
+            return "a job file"
+    if content.startswith(b"{"):  # No reader accepts JSON, under any name.
+        return None
+    is_delimited = any(delimiter in first_line and delimiter in text for delimiter in b",;|\t" for text in remainder)
+    is_data = DATA_NAME_PATTERN.fullmatch(path.name) or content.startswith(b"PAR1") or is_delimited
+    return "a data file" if is_data else None
+
+
 def write_output(path: PathArgument, content: bytes) -> None:
     """Replaces a regular file atomically, so that a failed write leaves its previous content."""
     output_path = Path(path).absolute()
@@ -199,10 +246,8 @@ def write_output(path: PathArgument, content: bytes) -> None:
             stream.write(content)
         return
     output_path = output_path.resolve()
-    if os.access(output_path, os.R_OK):
-        with output_path.open("rb") as previous_file:
-            if previous_file.read(len(OBJECT_MAGIC)) == OBJECT_MAGIC:
-                raise RefusedError(f"cannot write {path}: it is an object of a store")
+    if protected_type := _find_protected_type(output_path):
+        raise RefusedError(f"cannot write {path}: it is {protected_type}; name another output, or remove the file")
     temporary_path = output_path.with_name(f".tmp-{uuid.uuid4().hex}")
     try:
         with temporary_path.open("xb") as file:

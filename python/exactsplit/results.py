@@ -63,7 +63,7 @@ class Policy:
         return f"Policy(digest={self.digest!r})"
 
     def write_file(self, path: PathArgument) -> None:
-        """Raises RefusedError if `path` is an input of the policy's job, or if later jobs would read it as data."""
+        """Raises RefusedError if `path` is a data, job or credentials file, is in a table, or would be read as data."""
         pinned_paths = self._pinned_input.resolve_for_output(path) if self._pinned_input else ()
         check_output_path(path, self._input_paths + pinned_paths)
         write_output(path, self.content)

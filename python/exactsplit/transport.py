@@ -36,11 +36,20 @@ class Transport:
         self.add_addresses(addresses)
         self._named_addresses = set(self._addresses)
         self._confirmed_job_ids: set[str] = set()
+        self._store_copy = ""  # Of a named worker. Discovered workers accept a POST request only for that copy.
         if not self._addresses:
             raise RefusedError("invalid cluster: expected at least one HOST:PORT")
 
     def add_addresses(self, addresses: Iterable[str]) -> None:
         self._addresses = deque(dict.fromkeys([*self._addresses, *map(_parse_address, addresses)]))
+
+    def discover_workers(self) -> list[str]:
+        response = self.request_json("/v1/workers?with_store_copy=1")
+        if self._addresses[0] in self._named_addresses:
+            self._store_copy = response.get("store_copy", "")
+        addresses = [worker["address"] for worker in response["workers"]]
+        self.add_addresses(addresses)
+        return addresses
 
     def has_user_token(self) -> bool:
         return self._credentials.is_token_file
@@ -112,6 +121,8 @@ class Transport:
     def _send_request(self, path: str, body: Any, timeout: float) -> bytes:
         headers = {"Authorization": f"Bearer {self._credentials.token}", "Content-Type": "application/json"}
         method = "GET" if body is None else "POST"
+        if body is not None and self._addresses[0] not in self._named_addresses:
+            path += f"{'&' if '?' in path else '?'}store_copy={self._store_copy}"
         content = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         with contextlib.closing(self._create_connection(timeout)) as connection:
             connection.request(method, path, content, headers)

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from deployment import Deployment
-from support.program import UNSHARE, wait_until
+from support.program import PROGRAM, UNSHARE, wait_until
 from test_apply_commit import ApplyScenario
 
 READ_ONLY_SCRIPT = "mount --bind volume mount; mount -o remount,bind,ro mount"
@@ -80,6 +80,25 @@ def test_acceptor_without_the_mount_learns_of_it_from_another_worker(scenario, t
     wait_for_peer(scenario.writer)
     job_path = scenario.submit_job(output=tmp_path / "mount/output")
     scenario.assert_state(scenario.writer.wait_for_outcome(job_path), "succeeded")
+
+
+@pytest.mark.parametrize("target", ["mount", "volume"])
+def test_acceptor_learns_of_the_mount_from_the_client(scenario, tmp_path, target):
+    """With the target "volume", the acceptor has no mount there because it exports the volume."""
+    (tmp_path / "policy.json").write_text(json.dumps(scenario.policy))
+    arguments = ["apply", "policy.json", *scenario.job["input"]["paths"], "--key", "risk_score", "--allow-drift"]
+    arguments += ["--output", f"{target}/output", "--cluster", scenario.writer.address]
+    launcher = [*UNSHARE, "--mount", "sh", "-ec", f'mount --bind volume {target}; exec "$@"', "sh"]
+    with subprocess.Popen(
+        [*launcher, PROGRAM, *arguments], cwd=tmp_path, env=scenario.deployment.environment
+    ) as client:
+        if target == "mount":
+            wait_until(lambda: len(scenario.writer.request_document("/v1/jobs")["jobs"]) == 2)
+            (job,) = [job for job in scenario.writer.request_document("/v1/jobs")["jobs"] if job["kind"] == "apply"]
+            wait_for_missing_volume(scenario.writer, f"/v1/jobs/{job['id']}")
+            start_mounted_worker(scenario)
+        assert client.wait() == 0
+    assert (scenario.output / "_SUCCESS").exists()
 
 
 def test_worker_that_exports_the_volume_needs_no_mount(scenario):

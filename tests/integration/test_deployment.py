@@ -206,7 +206,6 @@ def test_client_of_copied_store_ignores_workers_of_original(deployment, tmp_path
         assert client.wait() == 3
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a copied lease equals one of the store's workers")
 def test_client_of_copied_store_submits_nothing_to_workers_of_original(deployment):
     original_worker = deployment.start_worker()
     original_store, deployment.store = deployment.store, deployment.directory / "copy"
@@ -229,6 +228,34 @@ def test_client_of_copied_store_submits_nothing_to_workers_of_original(deploymen
     worker.process.wait()
     with pytest.raises(exactsplit.UnavailableError):
         client.submit_job(job, worker_count=1)
+
+
+SNAPSHOT_XFAIL = pytest.mark.xfail(strict=True, reason="a snapshot keeps the change time that identifies a copy")
+
+
+@pytest.mark.parametrize("is_snapshot", [False, pytest.param(True, marks=SNAPSHOT_XFAIL)])
+def test_command_of_copied_store_submits_nothing_to_workers_of_original(deployment, tmp_path, is_snapshot):
+    original_store = deployment.store
+    worker = start_worker_on_copied_store(deployment)
+    if is_snapshot:
+        (deployment.store / "clusters").rename(tmp_path / "clusters")
+        (deployment.store / "clusters").symlink_to(original_store / "clusters")
+    job_path = tmp_path / "job.json"
+    job_path.write_text(json.dumps(deployment.generate_job()))
+    (deployment.store / "records").touch()  # The copy's worker answers each submission with status 503.
+    options = ["--cluster", worker.address, "--timeout", "3s"]
+    with start_command("run", job_path, *options, env=deployment.environment) as client:
+        assert client.wait() == 3
+    assert not list(original_store.glob("records/*"))
+
+
+def test_submission_fails_over_to_discovered_worker_of_same_store(deployment):
+    worker, other_worker = deployment.start_worker(), deployment.start_worker()
+    client = exactsplit.Client(worker.address, credentials=deployment.credentials_path)
+    wait_until(lambda: other_worker.address in client.discover_workers())
+    worker.process.kill()
+    job_id = client.submit_job(deployment.generate_job())
+    assert other_worker.wait_for_outcome(f"/v1/jobs/{job_id}")["state"] == "succeeded"
 
 
 def test_worker_serves_again_after_store_outage(deployment):

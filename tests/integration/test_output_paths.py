@@ -208,8 +208,8 @@ def test_clients_keep_local_input_of_unreachable_worker(tmp_path, signal_number,
     expected_content = data_path.read_bytes()
     (link_path := tmp_path / "link").symlink_to(data_path)
     unrelated_path = shutil.copytree(data_path.parent, tmp_path / "data") / data_path.name
-    if has_replica:
-        unrelated_path.write_text("other content")
+    # An earlier output at the pinned path. Without a replica, only its inode differs from that of the pinned file.
+    unrelated_path.write_bytes(b"{}".ljust(0 if has_replica else len(expected_content)))
     job = create_job(input={"paths": ["local://data/"], "expected_row_count": 1200})
     with Deployment(tmp_path) as deployment:
         holder = deployment.start_worker("--data-directory", tmp_path / "disk")

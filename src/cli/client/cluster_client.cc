@@ -104,7 +104,9 @@ ClusterClient::ClusterClient(const ClusterOptions& options)
 
 void ClusterClient::discover_workers() {
   if (temporary_cluster_ || addresses_.size() >= kSufficientAddressCount) return;
-  const nlohmann::json response = request_json({.path = "/v1/workers", .query = {{"max_age_ms", "2000"}}});
+  const nlohmann::json response =
+      request_json({.path = "/v1/workers", .query = {{"max_age_ms", "2000"}, {"with_store_copy", "1"}}});
+  if (!discovered_addresses_.contains(get_current_address())) store_copy_ = response.value("store_copy", "");
   failure_count_ %= addresses_.size();
   for (const nlohmann::json& worker : response.at("workers")) {
     const std::string address = worker.at("address");
@@ -183,7 +185,10 @@ Bytes ClusterClient::send_request(const HttpRequest& request, milliseconds proce
     const Clock::time_point attempt_time = Clock::now();
     const milliseconds remaining_time = timeout_ - std::chrono::floor<milliseconds>(attempt_time - start_time);
     try {
-      return send_to_current_worker(request, processing_time,
+      std::optional<HttpRequest> bound_request;
+      if (request.method == "POST" && discovered_addresses_.contains(get_current_address()))
+        bound_request.emplace(request).query["store_copy"] = store_copy_;
+      return send_to_current_worker(bound_request ? *bound_request : request, processing_time,
                                     std::clamp(remaining_time, kInitialResponseTimeout, response_timeout))
           .body;
     } catch (const Error& error) {

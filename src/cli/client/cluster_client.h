@@ -85,6 +85,8 @@ class ClusterClient {
   std::unique_ptr<TemporaryCluster> temporary_cluster_;
   std::vector<std::string> addresses_;
   std::set<std::string> discovered_addresses_;
+  std::string
+      store_copy_;  // Of a named worker. Discovered workers accept a POST request only for that copy of the store.
   std::string confirmed_job_path_;
   size_t failure_count_ = 0;  // The current worker is addresses_[failure_count_ % addresses_.size()].
   std::unique_ptr<HttpClient> connection_;

@@ -11,6 +11,7 @@
 #include "common/error_json.h"
 #include "common/hash.h"
 #include "common/job_id.h"
+#include "common/mount.h"
 #include "model/json_field.h"
 #include "model/manifest.h"
 
@@ -94,9 +95,12 @@ nlohmann::json submit_job(ClusterClient& client, const JobRequest& request) {
   const auto search_time = request.parameters.contains("policy") ? std::min(client.get_timeout() / 4, kMaxSearchTime)
                                                                  : std::chrono::milliseconds(0);
   std::string body_text = body.dump();  // Refuses text that is not UTF-8, before any path is listed.
+  std::map<std::string, std::string> query = submit_listing(client, request);
+  // A worker that lacks the output's volume cannot tell its mount point from a local directory.
+  if (const std::string output = request.parameters.value("output", ""); output.starts_with('/'))
+    query["output_volume"] = nlohmann::json(find_volume(output)).dump();
   nlohmann::json status = client.request_json(
-      {.method = "POST", .path = "/v1/jobs", .query = submit_listing(client, request), .body = std::move(body_text)},
-      search_time);
+      {.method = "POST", .path = "/v1/jobs", .query = std::move(query), .body = std::move(body_text)}, search_time);
   client.confirm_job(get_job_path(status.at("id")));
   if (!request.request_id.empty() && status.value("is_repeated", false)) {
     const std::chrono::sys_seconds time(std::chrono::seconds(status.at("submission_time_ms").get<int64_t>() / 1000));

@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
-#include <fstream>
 
 #include "cli/client/cluster_client.h"
+#include "cli/client/replaced_file.h"
 #include "cli/files.h"
 #include "common/hash.h"
 #include "input/inventory/content_digest.h"
@@ -16,7 +16,6 @@
 #include "input/paths/file_uri.h"
 #include "model/job.h"
 #include "net/socket.h"
-#include "store/object_format.h"
 
 namespace exactsplit {
 namespace {
@@ -129,10 +128,8 @@ void check_output_path(const fs::path& path, const InputPaths& input_paths) {
   if (path.empty() || fs::is_other(path)) return;
   check_output_outside_inputs(path.string(), input_paths.resolve_for_output(path), /*is_directory=*/false);
   if (fs::is_directory(path)) throw_refused("cannot write {}: it is a directory", path.string());
-  std::string prefix(kObjectMagic.size(), '\0');
-  std::ifstream(path, std::ios::binary).read(prefix.data(), std::ssize(prefix));
-  if (prefix == kObjectMagic) throw_refused("cannot write {}: it is an object of a store", path.string());
   if (find_descriptor(path)) return;
+  check_replaceable_file(path);
   const fs::path directory = fs::weakly_canonical(fs::absolute(path)).parent_path();
   if (access(directory.c_str(), W_OK | X_OK) != 0) {
     throw_refused("cannot write {}: directory {}: {}", path.string(), directory.string(), std::strerror(errno));

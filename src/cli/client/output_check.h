@@ -34,7 +34,8 @@ struct InputPaths {
 InputPaths list_input_paths(const ClusterOptions& cluster, const std::vector<std::filesystem::path>& file_paths = {},
                             const nlohmann::json& job_input = {});
 
-// Throws kRefused if write_output cannot write to `path`, and as check_output_outside_inputs does.
+// Throws kRefused if write_output cannot write to `path`, and as check_output_outside_inputs and
+// check_replaceable_file do.
 void check_output_path(const std::filesystem::path& path, const InputPaths& input_paths);
 
 struct NamedOutput {

@@ -5,6 +5,7 @@
 #include "cli/commands/commands.h"
 #include "cli/files.h"
 #include "common/file.h"
+#include "input/listing/output_overlap.h"
 #include "input/synthetic/synthetic_files.h"
 #include "model/settings.h"
 #include "worker/process/machine_resources.h"
@@ -133,6 +134,7 @@ void generate_data(const GenerateOptions& options) {
     throw_refused("cannot generate data: {} holds another job; remove it or select another --output",
                   job_path.string());
   }
+  check_output_outside_tables(options.output_directory);
   fs::create_directories(options.output_directory);
   if (!options.writes_only_job) write_data_files(options, *table, file_indices);
   replace_file(job_path, job, {.is_durable = false});

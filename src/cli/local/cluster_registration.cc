@@ -1,5 +1,6 @@
 #include "cli/local/cluster_registration.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -30,11 +31,12 @@ bool is_deleted(const fs::path& directory, const fs::path& previous_mount_point)
   return !fs::exists(fs::symlink_status(directory, error)) && find_mount_point(directory) == previous_mount_point;
 }
 
-// Returns whether `directory` is, or would be created in, an empty directory, such as an unmounted volume leaves.
-bool may_be_unmounted(fs::path directory) {
-  std::error_code error;
-  while (directory.has_relative_path() && !fs::exists(directory, error)) directory = directory.parent_path();
-  return fs::is_empty(directory, error) && !error;
+// Returns whether the empty `directory` has a volume mounted on it, or is private to this user, as from `mktemp -d`.
+bool is_mounted_or_private(const fs::path& directory) {
+  struct stat status{};
+  return find_mount_point(directory) == directory ||
+         (::stat(directory.c_str(), &status) == 0 && status.st_uid == ::geteuid() &&
+          (status.st_mode & (S_IRWXG | S_IRWXO)) == 0);
 }
 
 // Returns one text for the spellings of `url` that name the same server without a DNS lookup.
@@ -60,6 +62,27 @@ std::string get_store_location(const std::string& store_uri, bool normalizes_end
   const std::string endpoint = get_configured_endpoint();
   return (normalizes_endpoint ? normalize_endpoint(endpoint) : endpoint) + ' ' +
          store_uri.substr(0, store_uri.find_last_not_of('/') + 1);
+}
+
+[[noreturn]] void throw_unusable_store(const std::string& store_name, const fs::path& credentials_path,
+                                       std::string_view reason) {
+  throw_refused(
+      "cannot use store {0:?}: {1}; mount its volume, or start a new store there with "
+      "`exactsplit cluster credentials --store {0:?} --output {2:?}`",
+      store_name, reason, credentials_path.string());
+}
+
+// Throws kRefused if a new store at `location` would be in an empty directory, such as an unmounted volume leaves.
+// Credentials without a complete history may have used any such directory.
+void check_mount_point(const std::string& location, const fs::path& credentials_path, bool has_complete_history) {
+  const fs::path directory = find_existing_ancestor(location);
+  std::error_code error;
+  if (!fs::is_empty(directory, error) || error || location == get_store_location(get_default_store()) ||
+      (has_complete_history && is_mounted_or_private(directory))) {
+    return;
+  }
+  throw_unusable_store(location, credentials_path,
+                       fmt::format("{:?} is empty, as the mount point of an absent volume is", directory.string()));
 }
 
 std::string get_abandonment_key(const std::string& cluster_id, const std::string& pool_id) {
@@ -106,7 +129,7 @@ class StoreRegistration {
     is_new_store_ = !is_cluster_registered(*store_, cluster_id_);
   }
 
-  void check_creation(StoreCreation creation) const {
+  void check_creation(StoreCreation creation, bool is_in_cluster_directory = false) const {
     if (creation == StoreCreation::kAlways || !is_new_store_) return;
     if (creation == StoreCreation::kNever && store_->list("clusters/").empty()) {
       refuse_store("the cluster has used it before, but it is now absent or empty");
@@ -114,9 +137,8 @@ class StoreRegistration {
     if (previous_mount_point_) {
       if (!is_directory_ || !is_deleted(location_, *previous_mount_point_))
         refuse_store("it no longer has cluster_id=" + cluster_id_);
-    } else if (is_directory_ && !has_complete_history() && location_ != get_store_location(get_default_store()) &&
-               may_be_unmounted(location_)) {
-      refuse_store("its directory is empty, and these credentials were created elsewhere");
+    } else if (is_directory_ && (!is_in_cluster_directory || !has_complete_history())) {
+      check_mount_point(location_, credentials_path_, has_complete_history());
     }
   }
 
@@ -140,10 +162,7 @@ class StoreRegistration {
 
  private:
   [[noreturn]] void refuse_store(std::string_view reason) const {
-    throw_refused(
-        "cannot use store {0:?}: {1}; mount its volume, or start a new store there with "
-        "`exactsplit cluster credentials --store {0:?} --output {2:?}`",
-        store_name_, reason, credentials_path_.string());
+    throw_unusable_store(store_name_, credentials_path_, reason);
   }
 
   [[nodiscard]] bool has_complete_history() const {
@@ -199,9 +218,13 @@ void abandon_stranded_jobs(const std::string& store_uri, const std::string& clus
   for (const std::string& pool_id : pool_ids) store->put_if_absent(get_abandonment_key(cluster_id, pool_id), "");
 }
 
-void check_store_creation(const CredentialsOption& credentials, const std::string& store_uri) {
-  if (std::error_code error; fs::exists(credentials.get_path(), error))
-    StoreRegistration(credentials, store_uri).check_creation(StoreCreation::kUnlessUnmounted);
+void check_store_creation(const CredentialsOption& credentials, const std::string& store_uri,
+                          bool is_in_cluster_directory) {
+  if (std::error_code error; fs::exists(credentials.get_path(), error)) {
+    StoreRegistration(credentials, store_uri).check_creation(StoreCreation::kUnlessUnmounted, is_in_cluster_directory);
+  } else if (!is_in_cluster_directory && parse_store_directory(store_uri)) {
+    check_mount_point(get_store_location(store_uri), credentials.get_path(), /*has_complete_history=*/true);
+  }
 }
 
 std::string register_credentials(const CredentialsOption& credentials, const std::string& store_uri,

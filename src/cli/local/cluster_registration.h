@@ -18,8 +18,10 @@ enum class StoreCreation {
 std::string register_credentials(const CredentialsOption& credentials, const std::string& store_uri,
                                  StoreCreation creation = StoreCreation::kUnlessUnmounted);
 
-// Throws as register_credentials does with kUnlessUnmounted. Creates nothing.
-void check_store_creation(const CredentialsOption& credentials, const std::string& store_uri);
+// Throws as register_credentials does with kUnlessUnmounted. Creates nothing. A store that `is_in_cluster_directory`
+// is not shared with other users, so credentials with a complete history have recorded it unless it is new.
+void check_store_creation(const CredentialsOption& credentials, const std::string& store_uri,
+                          bool is_in_cluster_directory);
 
 // Throws kRefused if `credentials` are not those of `previous_cluster_id`, which may be empty, and the store has
 // unfinished jobs that only workers with other credentials would resume. Creates nothing.

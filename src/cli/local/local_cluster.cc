@@ -145,9 +145,10 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, bool may_crea
 void LocalCluster::check_new_directory(const std::filesystem::path& directory, WorkerArguments arguments) {
   if (std::filesystem::exists(directory / kStateFileName)) return;
   const std::filesystem::path resolved_directory = resolve_location(std::filesystem::absolute(directory));
+  const bool is_in_cluster_directory = !arguments.contains("--store");
   add_default_arguments(resolved_directory, arguments);
   check_store_creation(CredentialsOption(resolve_argument(arguments["--credentials"], resolved_directory)),
-                       resolve_argument(arguments["--store"], resolved_directory));
+                       resolve_argument(arguments["--store"], resolved_directory), is_in_cluster_directory);
 }
 
 void LocalCluster::load_state() {

@@ -139,6 +139,20 @@ void check_output_outside_inputs(const std::string& output, const std::vector<st
       throw_refused("cannot write {}: it is inside the input {:?}, where jobs read it as data", output, input_path);
     }
   }
+  check_output_outside_tables(output);
+}
+
+void check_output_outside_tables(const std::string& output) {
+  if (is_uri(output)) return;
+  for (fs::path path = resolve_path(output); path.has_relative_path(); path = path.parent_path()) {
+    if (std::error_code error; fs::is_directory(path, error) && find_plain_table_format(path / ""))
+      throw_output_in_table(output);
+  }
+}
+
+void throw_output_in_table(std::string_view output) {
+  throw_refused(
+      "cannot write {:?}: it is inside a Delta or Iceberg table; name an output outside the table's directory", output);
 }
 
 }  // namespace exactsplit

@@ -15,9 +15,14 @@ bool is_same_file(const std::filesystem::path& first, const std::filesystem::pat
 std::vector<std::string> resolve_local_paths(std::vector<std::string> paths,
                                              const std::filesystem::path& data_directory);
 
-// Throws kRefused if `output` is one of `input_paths`, if a listing of one would include it, or if it is in the
-// directory of one that is a table. Each is a path or a URI. An output that `is_directory` will hold Parquet files.
+// Throws kRefused if `output` is one of `input_paths` or if a listing of one would include it, and as
+// check_output_outside_tables does. Each is a path or a URI. An output that `is_directory` will hold Parquet files.
 void check_output_outside_inputs(const std::string& output, const std::vector<std::string>& input_paths,
                                  bool is_directory);
+
+// Throws kRefused if the path `output` is in the directory of any Delta or Iceberg table. Accepts each URI.
+void check_output_outside_tables(const std::string& output);
+
+[[noreturn]] void throw_output_in_table(std::string_view output);
 
 }  // namespace exactsplit

@@ -7,6 +7,8 @@
 #include "common/io_task_runner.h"
 #include "input/listing/output_overlap.h"
 #include "input/paths/file_uri.h"
+#include "input/paths/path_pattern.h"
+#include "input/tables/table_root.h"
 #include "jobs/apply/output_timeout.h"
 #include "store/missing_bucket_error.h"
 #include "store/s3_client.h"
@@ -64,6 +66,39 @@ void check_output_bucket(const InputStorage& storage, const std::string& output)
   }
 }
 
+// Probes the output and each of its ancestors. One that an input names must answer. The workers' credentials may not
+// allow a listing of the others.
+void check_output_outside_s3_tables(const InputStorage& storage, const std::string& output,
+                                    const std::vector<std::string>& input_paths) {
+  const std::string prefix = output.ends_with('/') ? output : output + '/';
+  std::vector<std::string> directories;
+  for (size_t end = prefix.find('/', kS3Scheme.size()); end != std::string::npos; end = prefix.find('/', end + 1))
+    directories.push_back(prefix.substr(0, end + 1));
+  const auto is_input = [input_paths](const std::string& directory) {
+    return std::ranges::any_of(input_paths, [&](const std::string& path) {
+      return split_path(get_table_directory(path)) == split_path(directory);
+    });
+  };
+  try {
+    run_output_operation("tables of " + output, kShortLookupTimeout, [storage, output, directories, is_input] {
+      IoTaskRunner().run_parallel(directories.size(), [&](size_t index) {
+        std::optional<TableFormat> format;
+        try {
+          format = find_table_format(storage, directories[index]);
+        } catch (const Error& error) {
+          if (is_input(directories[index]) && error.get_kind() == ErrorKind::kUnavailable) throw;
+        }
+        if (format) throw_output_in_table(output);
+      });
+    });
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) throw;
+    if (std::ranges::any_of(directories, is_input))
+      throw_unavailable("cannot check whether the output {:?} is inside a table: {}", output, error.what());
+    log_debug({}, "cannot look for tables above output={}: {}", output, error.what());
+  }
+}
+
 // Returns whether the deepest existing directory of `output` is empty, as a mount point without its volume is.
 bool may_lack_volume(const std::string& output, const Volume& volume) {
   std::error_code error;
@@ -101,18 +136,27 @@ std::vector<Volume> fetch_peer_volumes(ApiContext& context, const std::string& o
   return volumes;
 }
 
+// Returns an unknown volume if the query parameter `name` is absent.
+Volume parse_query_volume(const HttpRequest& request, const std::string& name) {
+  const auto parameter = request.query.find(name);
+  if (parameter == request.query.end()) return {};
+  try {
+    return nlohmann::json::parse(parameter->second).get<Volume>();
+  } catch (const std::exception& error) {
+    throw_refused("invalid query parameter {}: {}", name, error.what());
+  }
+}
+
 HttpResponse get_volume(ApiContext& /*context*/, const HttpRequest& request) {
   const auto path = request.query.find("path");
   if (path == request.query.end()) throw_refused("cannot find a volume: the query parameter path is missing");
-  Volume required_volume;
-  if (const auto parameter = request.query.find("required_volume"); parameter != request.query.end()) {
-    try {
-      nlohmann::json::parse(parameter->second).get_to(required_volume);
-    } catch (const std::exception& error) {
-      throw_refused("cannot find a volume: the query parameter required_volume is invalid: {}", error.what());
-    }
-  }
-  return create_json_response(find_output_volume(path->second, required_volume));
+  return create_json_response(find_output_volume(path->second, parse_query_volume(request, "required_volume")));
+}
+
+// Returns whether the client has the output on `client_volume`, and this worker has it in that volume's mount point.
+bool lacks_client_volume(const std::string& output, const Volume& client_volume) {
+  return (output + '/').starts_with(client_volume.mount_point + '/') &&
+         find_output_volume(output, client_volume).mount_point.empty();
 }
 
 // Returns whether a worker has `volume` writable under any mount point, as the machine that exports it may. Throws
@@ -139,16 +183,27 @@ bool has_writable_worker(ApiContext& context, const std::string& output, const V
 
 }  // namespace
 
-Volume validate_apply_output(ApiContext& context, const Job& job, const std::string& output) {
+Volume validate_apply_output(ApiContext& context, const HttpRequest& request, const Job& job,
+                             const std::string& output) {
   Volume volume = is_uri(output) ? Volume() : find_output_volume(output);
   check_output_overlap(output, resolve_local_paths(job.input.paths, context.options.storage.data_directory));
-  if (output.starts_with(kS3Scheme)) check_output_bucket(context.options.storage, output);
+  if (output.starts_with(kS3Scheme)) {
+    auto bucket_check = std::async(std::launch::async | std::launch::deferred,
+                                   [&] { check_output_bucket(context.options.storage, output); });
+    check_output_outside_s3_tables(context.options.storage, output, job.input.paths);
+    bucket_check.get();
+  }
   if (is_uri(output)) return volume;
   // A mount point may also be absent or hold files, so only other workers can tell that this one lacks the volume.
   const auto timeout = may_lack_volume(output, volume) ? kLookupTimeout : kShortLookupTimeout;
   for (Volume& peer_volume : fetch_peer_volumes(context, output, timeout)) {
     if (peer_volume.mount_point == volume.mount_point && !peer_volume.is_read_only) volume.is_read_only = false;
     if (is_mounted_below(peer_volume, volume)) volume = std::move(peer_volume);
+  }
+  // Whether the client may write says nothing about the workers that will mount the volume.
+  if (const Volume client_volume = parse_query_volume(request, "output_volume");
+      is_mounted_below(client_volume, volume) && lacks_client_volume(output, client_volume)) {
+    return {client_volume.mount_point, client_volume.inode};
   }
   if (volume.is_read_only && has_writable_worker(context, output, volume)) volume.is_read_only = false;
   return volume;

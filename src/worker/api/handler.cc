@@ -4,6 +4,7 @@
 
 #include "common/canonical_json.h"
 #include "worker/api/access_rules.h"
+#include "worker/api/store_copy.h"
 #include "worker/runtime/log.h"
 #include "worker/runtime/not_found_error.h"
 
@@ -13,6 +14,7 @@ std::function<HttpResponse(const HttpRequest&)> bind_handler(ApiContext& context
                                                              std::optional<uint64_t> body_copy_count) {
   return [&context, handler = std::move(handler), body_copy_count](const HttpRequest& request) {
     try {
+      check_store_copy(context, request);
       const auto reservation =
           body_copy_count ? reserve_document_memory(context, request.body, *body_copy_count) : nullptr;
       return handler(context, request);

@@ -86,7 +86,7 @@ void validate_submission(ApiContext& context, const HttpRequest& request, JobRec
   check_submitted_policies(context, request, record.parameters, memory);
   if (const ProgramTraits& traits = get_program_traits(record.kind);
       traits.writes_output || (traits.moves_blocks && record.parameters.contains("output")))
-    record.output_volume = validate_apply_output(context, job, record.parameters.at("output"));
+    record.output_volume = validate_apply_output(context, request, job, record.parameters.at("output"));
   memory.run_with_file_list(
       [&](FileListMemory& list_memory) { context.services.inventory_service.validate_input(job, list_memory); });
   if (archive_uri.valid()) record.archive_uri = archive_uri.get();

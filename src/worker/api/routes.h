@@ -21,6 +21,7 @@ struct ApiContext {
   const EngineOptions& options;
   std::string cluster_id;
   std::string pool_name;
+  std::string store_uri;
   EngineServices services;
   JobEngine& engine;
   const PeerClient& peer_client;

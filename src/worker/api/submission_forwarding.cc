@@ -7,6 +7,7 @@
 #include "common/io_task_runner.h"
 #include "net/http/http_client.h"
 #include "worker/api/access_rules.h"
+#include "worker/api/store_copy.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/relay/peer_client.h"
 #include "worker/runtime/log.h"
@@ -38,7 +39,9 @@ std::optional<HttpResponse> forward_submission(const ApiContext& context, const 
   const auto [min_limit, max_limit] = std::ranges::minmax_element(memory_limits);
   if (*max_limit > context.options.memory_limit) {
     const auto user_token = request.token_holder ? std::optional(request.token_holder->secret) : std::nullopt;
-    return context.peer_client.forward_request(workers[max_limit - memory_limits.begin()], request,
+    HttpRequest forwarded_request = request;
+    forwarded_request.query[kStoreCopyParameter] = fetch_store_copy(context);
+    return context.peer_client.forward_request(workers[max_limit - memory_limits.begin()], forwarded_request,
                                                HttpClient::kDefaultTimeout, user_token);
   }
   if (*min_limit) return std::nullopt;

@@ -6,6 +6,7 @@
 #include "input/cells/value_text.h"
 #include "worker/api/access_rules.h"
 #include "worker/api/handler.h"
+#include "worker/api/store_copy.h"
 #include "worker/job_store/store_check.h"
 #include "worker/membership/data_directories.h"
 #include "worker/membership/worker_directory.h"
@@ -21,11 +22,17 @@ nlohmann::json describe_worker(const WorkerIdentity& identity) {
 
 HttpResponse list_workers(ApiContext& context, const HttpRequest& request) {
   const std::chrono::milliseconds max_age(get_query_integer(request, {"max_age_ms", 0, 0, 60000}));
+  // The call is deferred at the process's thread limit.
+  std::future<std::string> store_copy;
+  if (get_query_integer(request, {"with_store_copy", 0, 0, 1}) != 0)
+    store_copy = std::async(std::launch::async | std::launch::deferred, fetch_store_copy, std::cref(context));
   nlohmann::json workers = nlohmann::json::array();
   for (const WorkerIdentity& identity : context.services.worker_directory.list_workers(max_age)) {
     workers.push_back(describe_worker(identity));
   }
-  return create_json_response({{"workers", workers}});
+  nlohmann::json response = {{"workers", workers}};
+  if (store_copy.valid()) response[kStoreCopyParameter] = store_copy.get();
+  return create_json_response(response);
 }
 
 HttpResponse describe_self(ApiContext& context, const HttpRequest& request) {

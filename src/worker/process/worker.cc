@@ -76,8 +76,8 @@ class Worker {
     const EngineServices services{*store_,    job_store_,  worker_directory_, object_relay_, inventory_service_,
                                   transport_, peer_client_};
     engine_ = std::make_unique<JobEngine>(options_, services);
-    api_ = std::make_unique<ApiContext>(options_, credentials_.cluster_id, options.pool_name, services, *engine_,
-                                        peer_client_);
+    api_ = std::make_unique<ApiContext>(options_, credentials_.cluster_id, options.pool_name, options.store_uri,
+                                        services, *engine_, peer_client_);
   }
 
   ~Worker() {

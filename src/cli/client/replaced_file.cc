@@ -1,0 +1,62 @@
+#include "cli/client/replaced_file.h"
+
+#include <algorithm>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "input/listing/skipped_files.h"
+#include "model/job.h"
+#include "store/object_format.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kPrefixSize = 1 << 20;
+
+Bytes read_prefix(const fs::path& path, size_t max_size) {
+  Bytes bytes(max_size, '\0');
+  std::ifstream stream(path, std::ios::binary);
+  bytes.resize(stream.read(bytes.data(), std::ssize(bytes)).gcount());
+  return bytes;
+}
+
+bool has_json_value(ByteView text, const char* pointer) {
+  const auto document = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  return document.contains(nlohmann::json::json_pointer(pointer));
+}
+
+// Returns whether the first line and the remaining text have the same delimiter, as a header and its rows do.
+bool is_delimited_text(ByteView prefix) {
+  const size_t line_size = prefix.find_first_of("\r\n");
+  return std::ranges::any_of(ByteView(",;|\t"), [&](char delimiter) {
+    return prefix.find(delimiter) < line_size && prefix.find(delimiter, line_size) != ByteView::npos;
+  });
+}
+
+std::optional<std::string_view> find_protected_type(const fs::path& path) {
+  std::error_code error;
+  const uint64_t size = fs::file_size(path, error);
+  if (error || size == 0) return std::nullopt;
+  const Bytes prefix = read_prefix(path, std::min<uint64_t>(size, kPrefixSize));
+  if (prefix.starts_with(kObjectMagic)) return "an object of a store";
+  if (has_json_value(prefix.substr(0, prefix.find('\n')), "/token")) return "a credentials file";
+  if (size <= kMaxJobBytes && has_json_value(read_prefix(path, size), "/input/paths")) return "a job file";
+  if (prefix.starts_with('{')) return std::nullopt;  // No reader accepts JSON, under any name.
+  if (has_data_extension(fs::weakly_canonical(path, error).native()) || prefix.starts_with("PAR1") ||
+      is_delimited_text(prefix)) {
+    return "a data file";
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void check_replaceable_file(const fs::path& path) {
+  if (const auto type = find_protected_type(path))
+    throw_refused("cannot write {:?}: it is {}; name another output, or remove the file", path.string(), *type);
+}
+
+}  // namespace exactsplit
