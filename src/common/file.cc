@@ -35,6 +35,13 @@ class OpenFile {
   int descriptor_;
 };
 
+// An owner may be no member of the file's group, which matters only if that has permissions.
+bool copy_ownership(const struct stat& original, int descriptor) {
+  return (::fchown(descriptor, original.st_uid, original.st_gid) == 0 ||
+          ((original.st_mode & S_IRWXG) == 0 && original.st_uid == ::geteuid())) &&
+         ::fchmod(descriptor, original.st_mode & ACCESSPERMS) == 0;
+}
+
 // A hidden file beside `destination`, removed on destruction.
 class TemporaryFile {
  public:
@@ -45,15 +52,25 @@ class TemporaryFile {
   TemporaryFile& operator=(const TemporaryFile&) = delete;
   ~TemporaryFile() { ::unlink(path_.c_str()); }
 
-  void write_content(ByteView bytes, const FileOptions& options) const {
+  // With `original`, the file gets that owner, group and mode.
+  void write_content(ByteView bytes, const FileOptions& options, const struct stat* original = nullptr) const {
     const OpenFile file(path_, O_WRONLY | O_CREAT | O_EXCL, options.mode);
     if (!file.is_open()) throw_file_error("create", destination_);
+    if (original != nullptr && !copy_ownership(*original, file.get_descriptor())) {
+      throw_refused("cannot keep uid={} and gid={} of \"{}\": {}", original->st_uid, original->st_gid,
+                    destination_.string(), std::generic_category().message(errno));
+    }
     while (!bytes.empty()) {
       const ssize_t written_size = ::write(file.get_descriptor(), bytes.data(), bytes.size());
       if (written_size < 0 && errno != EINTR) throw_file_error("write", destination_);
       if (written_size > 0) bytes.remove_prefix(written_size);
     }
     if (options.is_durable && ::fsync(file.get_descriptor()) != 0) throw_file_error("sync", destination_);
+  }
+
+  void replace_destination(const FileOptions& options) const {
+    if (::rename(path_.c_str(), destination_.c_str()) != 0) throw_file_error("replace", destination_);
+    if (options.is_durable) sync_parent_directory(destination_);
   }
 
   [[nodiscard]] const fs::path& get_path() const { return path_; }
@@ -100,8 +117,15 @@ std::optional<Bytes> read_file(const fs::path& path) {
 void replace_file(const fs::path& path, ByteView bytes, const FileOptions& options) {
   const TemporaryFile file(path);
   file.write_content(bytes, options);
-  if (::rename(file.get_path().c_str(), path.c_str()) != 0) throw_file_error("replace", path);
-  if (options.is_durable) sync_parent_directory(path);
+  file.replace_destination(options);
+}
+
+void replace_file_content(const fs::path& path, ByteView bytes) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) throw_file_error("replace", path);
+  const TemporaryFile file(path);
+  file.write_content(bytes, {.mode = S_IRUSR | S_IWUSR}, &status);
+  file.replace_destination({});
 }
 
 bool create_file_if_absent(const fs::path& path, ByteView bytes, const FileOptions& options,

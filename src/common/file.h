@@ -25,6 +25,10 @@ std::optional<Bytes> read_file(const std::filesystem::path& path);
 // Creates or replaces `path` atomically. Its directory must exist.
 void replace_file(const std::filesystem::path& path, ByteView bytes, const FileOptions& options = {});
 
+// Replaces the existing file `path` atomically and durably with one of the same owner, group and mode. Throws kRefused
+// if this process cannot set those.
+void replace_file_content(const std::filesystem::path& path, ByteView bytes);
+
 // Links `source`, which has no other name, unless `destination` exists. Returns whether it did. Syncs nothing.
 bool link_if_absent(const std::filesystem::path& source, const std::filesystem::path& destination);
 

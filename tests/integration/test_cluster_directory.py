@@ -137,7 +137,7 @@ def test_cluster_follows_its_store_to_another_disk(create_cluster, job_path, tmp
     link_path = cluster.directory / "store"
     if is_linked:
         for directory in [cluster.directory, tmp_path / "old"]:
-            directory.mkdir()
+            directory.mkdir(mode=0o700)
         link_path.symlink_to(tmp_path / "old")
     options = cluster.options
     cluster.options += () if is_linked else ("--store", tmp_path / "old")
@@ -261,7 +261,7 @@ def test_default_credentials_without_history_start_a_store_in_empty_directory_un
     run_command(*arguments, *(["--store", tmp_path / "store"] if is_copy else []), env=environment)
     shutil.rmtree(home / "credentials.stores")  # Releases up to 0.3.0 kept none.
     run_command(*arguments, env=environment)
-    (tmp_path / "mount").mkdir()
+    (tmp_path / "mount").mkdir(mode=0o700)
     run_command(*arguments, "--store", tmp_path / "mount", env=environment, exit_code=2 if is_copy else 0)
 
 
@@ -279,9 +279,67 @@ def test_default_credentials_of_release_0_2_0_start_a_store_in_empty_directory_a
     run_command(*arguments, env=environment)
 
 
-def test_first_use_of_empty_directory_is_one_command(job_path, tmp_path):
+def test_no_credentials_start_a_store_in_empty_mount_point(create_cluster, job_path, tmp_path):
+    mount_point = tmp_path / "mount"
+    mount_point.mkdir()
+    mount_point.chmod(0o755)
+    options = ["--credentials", tmp_path / "credentials"]
+    run_arguments = ["run", job_path, "--threads", 1, *options, "--store"]
+    for _ in ["absent credentials", "credentials that have used another store"]:
+        for arguments in [
+            [
+                "cluster",
+                "up",
+                *options,
+                "--directory",
+                create_cluster("mount/c").directory,
+                "--store",
+                mount_point / "s",
+            ],
+            [*run_arguments, mount_point],
+            [*run_arguments, mount_point / "exactsplit/store"],
+        ]:
+            assert "mount its volume" in run_command(*arguments, exit_code=2).stderr
+            assert not list(mount_point.iterdir())
+        run_command(*run_arguments, tmp_path / "other_store")
+    run_command("cluster", "credentials", "--store", mount_point, "--output", tmp_path / "credentials")
+    run_command(*run_arguments, mount_point)
+
+
+def test_first_use_of_empty_cluster_directory_is_one_command(create_cluster):
+    cluster = create_cluster("cluster")
+    cluster.directory.mkdir(mode=0o755)
+    cluster.start_workers()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root to run a command without the right to signal its workers")
+def test_down_reports_worker_that_it_cannot_stop(original):
+    original.start_workers()
+    launcher = ["setpriv", "--reuid=65532", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+    arguments = [PROGRAM, "cluster", "down", "--directory", original.directory]
+    process = subprocess.run([*launcher, *arguments], capture_output=True, text=True, check=False)
+    assert process.returncode == 2, process.stderr
+    assert "Operation not permitted" in process.stderr
+
+
+@pytest.mark.parametrize(("owner_id", "mode"), [(65532, 0o600), (0, 0o640), (None, 0o400)])
+def test_rotation_keeps_owner_group_and_mode(tmp_path, owner_id, mode):
+    if owner_id is not None and os.geteuid() != 0:
+        pytest.skip("needs root to change a file's owner")
+    path = tmp_path / "credentials"
+    run_command("cluster", "credentials", "--store", tmp_path / "store", "--output", path)
+    if owner_id is not None:
+        os.chown(path, owner_id, 65532)
+    path.chmod(mode)
+    expected_status = path.stat()
+    run_command("cluster", "rotate", "add", "--credentials", path, umask=0o077)
+    for name in ("st_uid", "st_gid", "st_mode"):
+        assert getattr(path.stat(), name) == getattr(expected_status, name)
+
+
+def test_first_use_of_private_empty_directory_is_one_command(job_path, tmp_path):
     for store in [tmp_path / "first", tmp_path / "second"]:
-        store.mkdir()
+        store.mkdir(mode=0o700)
         arguments = ["run", job_path, "--threads", 1, "--credentials", tmp_path / "credentials", "--store", store]
         assert "warning" not in run_command(*arguments).stderr
     shutil.rmtree(store)

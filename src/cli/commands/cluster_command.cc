@@ -4,6 +4,7 @@
 #include "cli/local/cluster_registration.h"
 #include "cli/local/local_cluster.h"
 #include "common/file.h"
+#include "input/listing/output_overlap.h"
 #include "worker/process/worker_options.h"
 
 namespace exactsplit {
@@ -52,6 +53,7 @@ void show_cluster(const ClusterCommandOptions& options) {
 
 void create_credentials(const ClusterCommandOptions& options) {
   const CredentialsOption credentials(options.output_path);
+  check_output_outside_tables(credentials.get_path());
   abandon_stranded_jobs(options.store_uri,
                         register_credentials(credentials, options.store_uri, StoreCreation::kAlways));
   print_line(credentials.get_path().string());
@@ -65,7 +67,7 @@ void rotate_secrets(const ClusterCommandOptions& options) {
     throw_refused("invalid STEP {:?}: expected add, switch or finish", options.rotation_step);
   const std::filesystem::path path = options.credentials.get_path();
   const Credentials credentials = rotate_credentials(load_worker_credentials(path), step->second);
-  replace_file(std::filesystem::canonical(path), encode_credentials(credentials), {.mode = 0600});
+  replace_file_content(std::filesystem::canonical(path), encode_credentials(credentials));
   write_output({},
                (step->second == RotationStep::kAdd ? credentials.other_secrets.at(0) : credentials).ca_certificate_pem);
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <iostream>
 #include <utility>
 
 #include "cli/local/worker_resources.h"
@@ -26,7 +27,11 @@ TemporaryCluster::TemporaryCluster(const WorkerArguments& arguments, uint32_t wo
 
 // A command that ends with an error may leave a job, which no later worker would run.
 TemporaryCluster::~TemporaryCluster() {
-  stop_processes(processes_, kStopGracePeriod, std::uncaught_exceptions() > 0 ? kCancelSignal : SIGTERM);
+  try {
+    stop_processes(processes_, kStopGracePeriod, std::uncaught_exceptions() > 0 ? kCancelSignal : SIGTERM);
+  } catch (const Error& error) {
+    std::cerr << "warning: " << error.what() << '\n';
+  }
 }
 
 const std::vector<std::string>& TemporaryCluster::ensure_running() {

@@ -60,7 +60,9 @@ std::string read_start_time(pid_t pid) {
 
 void send_signal(std::span<const ProcessIdentity> processes, int signal_number) {
   for (const ProcessIdentity& process : processes) {
-    if (process.is_running()) kill(process.pid, signal_number);
+    if (!process.is_running() || kill(process.pid, signal_number) == 0 || errno == ESRCH) continue;
+    throw_refused("cannot stop the worker with pid={}: {}; run the command as the user that started it", process.pid,
+                  std::generic_category().message(errno));
   }
 }
 
@@ -153,6 +155,9 @@ void stop_processes(std::span<const ProcessIdentity> processes, std::chrono::mil
   for (const ProcessIdentity& process : processes) {
     if (process.pid > 0) waitpid(process.pid, nullptr, WNOHANG);
   }
+  if (const auto process = std::ranges::find_if(processes, &ProcessIdentity::is_running); process != processes.end())
+    throw_unavailable("cannot stop the worker with pid={}: it still runs after SIGKILL, as on a hung mount",
+                      process->pid);
 }
 
 WorkerProcess::WorkerProcess(const WorkerArguments& arguments, const std::filesystem::path& log_path) {

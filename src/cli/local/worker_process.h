@@ -38,7 +38,8 @@ struct ProcessIdentity {
 std::vector<ProcessIdentity> find_worker_processes(const std::filesystem::path& directory, const std::string& store);
 
 // Sends `signal_number` to the running `processes`, and SIGKILL to those that still run after `grace_period`. Returns
-// when all have exited. Reaps those that are children of this process.
+// when all have exited. Reaps those that are children of this process. Throws kRefused if a signal is not permitted,
+// and kUnavailable if a process survives SIGKILL.
 void stop_processes(std::span<const ProcessIdentity> processes, std::chrono::milliseconds grace_period,
                     int signal_number = SIGTERM);
 
