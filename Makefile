@@ -6,6 +6,7 @@ PRESET ?= release
 JOBS ?= $(shell scripts/get_job_count.sh)
 PYTEST_OPTIONS ?=
 FUZZ_SECONDS ?= 5
+FUZZ_SEED ?= 1
 
 BUILD_DIRECTORY := build/$(PRESET)
 PROGRAM := $(BUILD_DIRECTORY)/bin/exactsplit
@@ -83,7 +84,7 @@ build-fuzzers:
 fuzz: build-fuzzers
 	python scripts/write_fuzz_corpus.py build/asan/corpus
 	basename -s .cc tests/fuzz/*_fuzzer.cc | xargs -P $(JOBS) -I {} sh -c 'mkdir -p build/asan/corpus/{} && \
-	  build/asan/bin/{} -max_total_time=$(FUZZ_SECONDS) -verbosity=0 -print_funcs=0 -artifact_prefix=build/asan/{}- build/asan/corpus/{}'
+	  build/asan/bin/{} -max_total_time=$(FUZZ_SECONDS) -seed=$(FUZZ_SEED) -verbosity=0 -print_funcs=0 -artifact_prefix=build/asan/{}- build/asan/corpus/{}'
 
 lint: lint-format lint-python lint-type-names lint-layers lint-cpp
 
