@@ -243,6 +243,20 @@ def test_cutoff_has_the_interval_of_the_tree_if_both_treat_the_subjects_with_mos
     assert compute_width(cutoff) == pytest.approx(compute_width(tree), rel=0.05)
 
 
+@pytest.mark.parametrize("has_sums", [False, True])
+def test_budget_selection_of_the_subjects_with_most_rows_has_the_interval_of_single_rows(cluster, tmp_path, has_sums):
+    constant_path, _ = train_uneven_policies(cluster, tmp_path, has_sums)
+    constraints = {"score": "x", "select": "above", "limits": [{"treatments": ["a"], "max_share": "0.1"}]}
+    job = json.loads((tmp_path / "job.json").read_text()) | {"constraints": constraints, "cutoffs": []}
+    constant_path.write_text(cluster.compute_policy(write_job(tmp_path, job)))
+    widths = []
+    for index, rows in enumerate(create_uneven_rows(1, has_sums)):
+        options = ["--subject=customer"] * index + ["--no-balance-check", *cluster.arguments]
+        evaluation = read_json("evaluate", constant_path, write_rows(tmp_path / f"{index}.parquet", rows), *options)
+        widths.append(compute_width(evaluation["leaves"][0]["allocation"]["uplift"]))
+    assert widths[1] == pytest.approx(widths[0], rel=0.03)
+
+
 def test_python_takes_uuid_subjects_decimal_numbers_and_numpy_keys():
     rows = create_logged_table().to_pandas().replace({"offer": {"control": "0", "a": "1", "b": "2"}})
     rows["customer"] = [UUID(int=index) for index in rows.index]

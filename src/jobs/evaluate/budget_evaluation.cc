@@ -109,7 +109,7 @@ void BudgetEvaluation::set_counters(const Counters& counters, const VarianceFact
                     index % 2 == 0 ? 0 : policy_.allocation->leaves[node_index].treatment,
                     {group_counts.begin(), group_counts.end()},
                     settings_.sums ? std::move(moments[index]) : convert_counts_to_moments(group_counts),
-                    factors[node_index]});
+                    std::max(factors[node_index], factors[get_allocation_group(policy_, node_index, index % 2 != 0)])});
   }
   for (const AssignedRows& group : groups_) accumulate_moments(group.moments, total_);
   if (settings_.sums && settings_.sums->propensity_column) check_decision_support();

@@ -35,6 +35,10 @@ Counters count_group_subjects(const Policy& policy, const JobContext& context, c
       for (const uint32_t offset : offsets)
         count_row(offset, get_selection_group(policy, index, results[offset] == ScoreResult::kSelected));
     }
+    if (!policy.allocation) return;
+    const std::vector<uint8_t> treatments = router.decide_treatments(*context.dataset, rows, classes, leaves);
+    for (const uint32_t offset : offsets)
+      count_row(offset, get_allocation_group(policy, leaves[offset], treatments[offset] != 0));
   };
   return sum_routed_counters(context, router, shard, count_subject_groups(policy) * sketch_size, count_chunk,
                              {context.job->settings.treatment.subject_column.value()});

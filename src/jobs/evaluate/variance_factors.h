@@ -12,7 +12,7 @@
 namespace exactsplit {
 
 // The design effects of groups of rows, divided by that of all rows. Each is at least 1. The groups are policy.nodes,
-// and then two for each of settings.cutoffs.
+// then two for each of settings.cutoffs, and with constraints two for each of policy.nodes.
 using VarianceFactors = std::vector<double>;
 
 // Returns the index of the rows that a cutoff selects, or of the others.
@@ -20,8 +20,13 @@ inline size_t get_selection_group(const Policy& policy, size_t cutoff_index, boo
   return policy.nodes.size() + 2 * cutoff_index + (is_selected ? 1 : 0);
 }
 
+// Returns the index of a leaf's rows that the constraints select, or of its others.
+inline size_t get_allocation_group(const Policy& policy, size_t node_index, bool is_selected) {
+  return get_selection_group(policy, policy.settings.cutoffs.size() + node_index, is_selected);
+}
+
 inline size_t count_subject_groups(const Policy& policy) {
-  return get_selection_group(policy, policy.settings.cutoffs.size(), /*is_selected=*/false);
+  return get_allocation_group(policy, policy.allocation ? policy.nodes.size() : 0, /*is_selected=*/false);
 }
 
 // The mean factor of the rows of several leaves.
