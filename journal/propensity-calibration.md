@@ -15,7 +15,8 @@ Only the last was built. The others were rejected by argument.
 | Equal total weights, or equal Σ k (1 - p) | The signal is of second order in the spread of p. The tester's table has z of about 8 |
 | A row with p implies (1 - p) / p rows of other treatments with at most 1 - p (chosen) | Holds for any number of treatments and for pooled strata. Its terms are small where a treatment is rare, so an absent rare treatment is no finding |
 
-A log from which one treatment was removed has too few other rows, and 0.6.0 estimated its means correctly. So the test is skipped if every treatment stands for more rows than there are.
+A log from which one treatment was removed has too few other rows, and 0.6.0 estimated its means correctly. So the test is skipped if the most precise treatment
+[stands for more rows than there are](bugs/removed-treatment-refused.md).
 
 ## Measurements
 

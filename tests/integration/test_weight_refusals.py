@@ -127,6 +127,36 @@ def test_true_propensities_pass_after_a_logged_treatment_was_removed(cluster, tm
     assert contains_zero(estimate_uplift(cluster, tmp_path, LOGGED_JOB, rows))
 
 
+@pytest.mark.parametrize("shares", [(0.05, 0.9, 0.05), (0.02, 0.88, 0.1), (0.96, 0.01, 0.03)])
+def test_true_propensities_pass_beside_a_rare_treatment_after_another_was_removed(cluster, tmp_path, shares):
+    offers = np.random.default_rng(1).choice(3, ROW_COUNT, p=shares)
+    rows = create_rows().assign(offer=np.array(["none", "mail", "call"])[offers], p=np.array(shares)[offers])
+    assert contains_zero(estimate_uplift(cluster, tmp_path, LOGGED_JOB, rows[rows.offer != "call"]))
+
+
+def test_true_propensities_pass_in_small_strata_after_a_treatment_was_removed(cluster, tmp_path):
+    offers = np.random.default_rng(1).choice(["none", "mail", "call"], ROW_COUNT, p=[0.45, 0.45, 0.1])
+    rows = create_rows().assign(offer=offers, p=np.where(offers == "call", 0.1, 0.45), band=np.arange(ROW_COUNT) % 100)
+    job = LOGGED_JOB | {"treatment": LOGGED_JOB["treatment"] | {"strata": "band"}}
+    train_policy(cluster, tmp_path, job, rows[offers != "call"])
+
+
+@pytest.mark.xfail(strict=True, reason="so few removed rows do not show in the treatments' total weights")
+def test_true_propensities_pass_after_a_treatment_of_a_small_segment_was_removed(cluster, tmp_path):
+    shares = np.where(RISKS[:, None] < 0.05, [0.05, 0.7, 0.25], [0.5, 0.5, 0])
+    offers = (np.random.default_rng(1).random((ROW_COUNT, 1)) > shares.cumsum(1)).sum(1)
+    rows = create_rows().assign(offer=np.array(["none", "mail", "call"])[offers], p=shares[range(ROW_COUNT), offers])
+    train_policy(cluster, tmp_path, LOGGED_JOB, rows[offers < 2])
+
+
+@pytest.mark.xfail(strict=True, reason="any condition on the treatment may have removed a logged treatment")
+def test_filter_on_the_treatment_does_not_hide_the_probability_of_the_offer(cluster, tmp_path):
+    probabilities = (0.3 + 0.4 * RISKS).round(4)
+    rows = create_rows(probabilities).assign(p=probabilities)
+    job = LOGGED_JOB | {"input": {"filter": [{"column": "offer", "op": "!=", "value": "test"}]}}
+    assert "1 - P(offer)" in cluster.read_refusal(write_rows(tmp_path, job, rows))
+
+
 @pytest.mark.parametrize("scale", [1 / 180, 1e-7, 1e5])
 def test_weights_beyond_the_precise_range_are_refused_until_they_are_scaled(cluster, tmp_path, scale):
     rows = create_rows().assign(weight=scale * np.where(RISKS > 0.5, 180, 1))

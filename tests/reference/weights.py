@@ -56,13 +56,15 @@ def check_propensities(
     """`cells` are the weights and the propensities, and `strata` have the indices of their rows."""
     weights, propensities = (np.array(column, object) for column in cells)
     k, w = (np.array([round(WEIGHT_SCALE * x) for x in column], object) for column in (weights, weights / propensities))
+    if any(len(set(treatments[rows])) > 1 and 1 in propensities[rows] for rows in strata):
+        raise InputError("a propensity of 1 excludes the other treatments")
     lacks_treatment = filters_treatments
-    for rows in strata:
-        arms = [w[rows[treatments[rows] == treatment]] for treatment in set(treatments[rows])]
-        if len(arms) > 1 and 1 in propensities[rows]:
-            raise InputError("a propensity of 1 excludes the other treatments")
-        excesses = [(max(0, sum(arm) - sum(k[rows]) - len(arm)), sum(arm**2)) for arm in arms]
-        lacks_treatment |= all(excess**2 > 4 * squares for excess, squares in excesses)
+    for rows in [*strata, np.concatenate(strata)]:
+        arms = [treatments[rows] == treatment for treatment in sorted(set(treatments[rows]))]
+        is_precise = arms[np.argmin([sum(w[rows[arm]] ** 2) for arm in arms])]
+        differences = np.where(is_precise, w[rows], 0) - k[rows]
+        excess = max(0, sum(differences) - int(is_precise.sum()))
+        lacks_treatment |= excess**2 > 16 * design_effect * sum(differences**2)
     histograms = np.zeros((treatments.max() + 1, BIN_COUNT + 1, 2), object)
     np.add.at(histograms, (treatments, [math.ceil(BIN_COUNT * p) for p in propensities]), np.stack([k, k**2], 1))
     two_decimal_count = sum(abs(100 * p - round(100 * p)) < 2**-16 for p in propensities)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <mutex>
 
 #include "common/canonical_json.h"
@@ -23,11 +24,14 @@ namespace {
 
 constexpr double kMaxFloat32Error = 0x1p-16;  // Of a percentage.
 
-// The counters of one stratum and treatment. They end with the weight counters of w.
-enum CellCounter : uint8_t { kCertainRowCount, kSamplingWeight, kWeightCounters };
-constexpr size_t kCellCounterCount = kWeightCounters + kWeightCounterCount;
-
-Totals read_totals(const uint64_t* counters) { return {{counters[0], 0}, {read_weight_sums(counters)}}; }
+// The counters of one stratum and treatment: a row count, and the weight counters of w, of k and of w - k.
+enum CellCounter : uint8_t {
+  kCertainRowCount,
+  kWeightCounters,
+  kSamplingWeightCounters = kWeightCounters + kWeightCounterCount,
+  kDifferenceCounters = kSamplingWeightCounters + kWeightCounterCount,
+  kCellCounterCount = kDifferenceCounters + kWeightCounterCount,
+};
 
 // The first counters are row counts. With propensities, the cells and then the histograms follow.
 enum RowCounter : uint8_t { kImpreciseRowCount, kTwoDecimalRowCount, kLongerRowCount, kRowCounterCount };
@@ -140,8 +144,10 @@ class WeightStep final : public SummaryStep {
       const uint32_t sampling_weight = sums.weight_column ? round_weight(weight, 1).value_or(0) : kWeightScale;
       uint64_t* cell = &counters[layout_.get_cell_index(stratum, treatment)];
       cell[kCertainRowCount] += propensity == 1 ? 1 : 0;
-      cell[kSamplingWeight] += sampling_weight;
-      add_weight_counters(round_weight(weight, propensity).value_or(0), cell + kWeightCounters);
+      const uint32_t rounded_weight = round_weight(weight, propensity).value_or(sampling_weight);
+      add_weight_counters(rounded_weight, cell + kWeightCounters);
+      add_weight_counters(sampling_weight, cell + kSamplingWeightCounters);
+      add_weight_counters(rounded_weight - sampling_weight, cell + kDifferenceCounters);
       const double percentage = 100 * propensity;
       ++counters[std::abs(percentage - std::round(percentage)) < kMaxFloat32Error ? kTwoDecimalRowCount
                                                                                   : kLongerRowCount];
@@ -160,20 +166,31 @@ class WeightStep final : public SummaryStep {
 // The counters of the treatments that have rows in one stratum.
 using StratumCells = std::vector<const uint64_t*>;
 
-uint64_t sum_cell_counters(const StratumCells& cells, CellCounter counter) {
-  uint64_t sum = 0;
-  for (const uint64_t* cell : cells) sum += cell[counter];
-  return sum;
+StratumCells list_cells(CountSpan stratum) {
+  StratumCells cells;
+  for (size_t index = 0; index < stratum.size(); index += kCellCounterCount) {
+    if (stratum[index + kWeightCounters] > 0) cells.push_back(&stratum[index]);
+  }
+  return cells;
 }
 
-// Returns whether each treatment stands for more rows than the stratum has, as after a logged treatment was removed.
-bool lacks_logged_treatment(const StratumCells& cells) {
-  const uint64_t sampling_weight = sum_cell_counters(cells, kSamplingWeight);
-  return !cells.empty() && std::ranges::all_of(cells, [&](const uint64_t* cell) {
-    const auto [counts, sums] = read_totals(cell + kWeightCounters);
-    const mpz_class excess = convert_to_integer(sums[0].weight - sampling_weight - count_rows(counts));
-    return excess > 0 && excess * excess > 4 * convert_to_integer(sums[0].squared_weight);
-  });
+// Returns whether the treatment with the least A stands for more rows than the stratum has, as after a logged treatment
+// was removed. P(offer) in the control's rows has no such effect: if it inflates the control's W, the offer has that A.
+bool lacks_logged_treatment(const StratumCells& cells, const Rational& design_effect) {
+  constexpr int kMinSquaredZScore = 16;
+  if (cells.empty()) return false;
+  const uint64_t* precise_cell = std::ranges::min(
+      cells, {}, [](const uint64_t* cell) { return read_weight_sums(cell + kWeightCounters).squared_weight; });
+  Int128 excess = -Int128{precise_cell[kWeightCounters]};  // Rounding adds less than 1 for each row.
+  Int128 variance = 0;
+  for (const uint64_t* cell : cells) {
+    const bool is_precise = cell == precise_cell;
+    const TreatmentSums sums = read_weight_sums(cell + (is_precise ? kDifferenceCounters : kSamplingWeightCounters));
+    excess += is_precise ? sums.weight : -sums.weight;
+    variance += sums.squared_weight;
+  }
+  return excess > 0 &&
+         convert_to_integer(excess * excess) > kMinSquaredZScore * design_effect * convert_to_integer(variance);
 }
 
 // Returns the empty string unless the propensities contradict the treatments.
@@ -181,7 +198,7 @@ std::string describe_miscalibration(const Settings& settings, const CounterLayou
   std::vector<PropensityHistogram> histograms(layout.treatment_count);
   for (size_t treatment = 0; treatment < histograms.size(); ++treatment) {
     for (size_t bin = 0; bin <= kPropensityBinCount; ++bin)
-      histograms[treatment].push_back(read_totals(&counters.at(layout.get_bin_index(treatment, bin))).sums[0]);
+      histograms[treatment].push_back(read_weight_sums(&counters.at(layout.get_bin_index(treatment, bin))));
   }
   // By chance, a tenth of the cells with three decimals have two.
   const bool has_two_decimals = 3 * counters[kTwoDecimalRowCount] > counters[kLongerRowCount];
@@ -191,7 +208,8 @@ std::string describe_miscalibration(const Settings& settings, const CounterLayou
   return fmt::format(
       "the rows of treatment {} with a propensity above {:.3f} imply about {:.0f} rows of other treatments with one "
       "below {:.3f}, but there are {:.0f}; give the probability of the treatment that each row got, so 1 - P(offer) in "
-      "the control's rows. If rows of a logged treatment were removed, divide by the probability of the remaining ones",
+      "the control's rows. If rows of a logged treatment were removed, divide each row's propensity and its weight, "
+      "which is 1 by default, by its probability of the remaining treatments",
       quote_text(settings.treatment.values[finding->treatment]), finding->min_propensity,
       finding->implied_weight / kWeightScale, 1 - finding->min_propensity, finding->observed_weight / kWeightScale);
 }
@@ -234,23 +252,24 @@ void WeightValidation::check_decision(const JobContext& context, const ResultEnt
         column, finding, skip_option);
   };
   const CounterLayout layout{strata.size(), settings.get_treatment_count()};
+  const Rational& design_effect = settings.treatment.design_effect;
   bool has_all_treatments =
       std::ranges::count(settings.filter, settings.treatment.column, &FilterCondition::column) == 0;
+  Counters pooled(layout.treatment_count * kCellCounterCount);
   for (size_t index = 0; index < strata.size(); ++index) {
-    StratumCells cells;
-    for (size_t treatment = 0; treatment < layout.treatment_count; ++treatment) {
-      const uint64_t* cell = &counters.at(layout.get_cell_index(index, treatment));
-      if (cell[kSamplingWeight] > 0) cells.push_back(cell);
-    }
-    has_all_treatments = has_all_treatments && !lacks_logged_treatment(cells);
-    const uint64_t certain_count = sum_cell_counters(cells, kCertainRowCount);
+    const CountSpan stratum = std::span(counters).subspan(layout.get_cell_index(index, 0), pooled.size());
+    std::ranges::transform(stratum, pooled, pooled.begin(), std::plus());
+    const StratumCells cells = list_cells(stratum);
+    has_all_treatments = has_all_treatments && !lacks_logged_treatment(cells, design_effect);
+    uint64_t certain_count = 0;
+    for (const uint64_t* cell : cells) certain_count += cell[kCertainRowCount];
     if (cells.size() < 2 || certain_count == 0) continue;
     throw_contradiction(fmt::format(
         "it is 1 in {} rows{}, which could get no other treatment and so have no uplift. If those cells are rounded, "
         "write more digits. Otherwise filter the input to the rows in which {} is below 1",
         certain_count, format_stratum_suffix(strata[index]), column));
   }
-  if (!has_all_treatments) return;
+  if (!has_all_treatments || lacks_logged_treatment(list_cells(pooled), design_effect)) return;
   if (const std::string finding = describe_miscalibration(settings, layout, counters); !finding.empty())
     throw_contradiction(finding);
 }
