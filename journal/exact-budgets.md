@@ -31,7 +31,8 @@ The limits are 2^21 steps and 2^15 states, each divided by the number of limits:
 - `bench/budget_gap.py --seeds 50`: all 450 problems, with 1 to 4 limits, are solved, in at most 32,567 steps.
 - `KnapsackTest`: 3,000 small problems equal an enumeration, and 16 with one limit, 64 leaves and all options are solved in 0.5 s together.
 - Five binding shares on 64 leaves are not solved. The policy is then the best incumbent, with the relaxation's gap.
-- An exact subset sum with large numbers can exceed the limits with one limit too. No such problem arose from rows.
+- An exact subset sum with large numbers can exceed the limits with one limit too. An independent tester (`one_limit_not_solved`) got one from rows, with an amount that is
+  twice the offer's cost: 5 of 8 tables with 8 to 64 leaves kept a gap, of 4 to 40 in 1.8 million. Two binding limits kept one in 3 of 8 tables, of up to 0.3% on 8 leaves with a score.
 
 ## The format
 

@@ -28,12 +28,12 @@ def test_job_without_a_rule_of_format_3_has_the_bytes_of_format_2(cluster, tmp_p
     assert json.loads(policy)["format"] == 2
 
 
-def write_sampled_log(directory, seed, cutoff, **members):
-    """5% got the bonus, and a tenth of the declined offers was kept."""
+def write_sampled_log(directory, seed, cutoff, bonus_share=0.05, **members):
+    """A tenth of the declined offers was kept."""
     random, row_count = np.random.default_rng(seed), 60_000
-    has_bonus = random.random(row_count) < 0.05
+    has_bonus = random.random(row_count) < bonus_share
     rows = pd.DataFrame({"income": random.integers(0, 2, row_count), "score": random.integers(300, 851, row_count)})
-    rows = rows.assign(offer=np.where(has_bonus, "bonus", "none"), p=np.where(has_bonus, 0.05, 0.95))
+    rows = rows.assign(offer=np.where(has_bonus, "bonus", "none"), p=np.where(has_bonus, bonus_share, 1 - bonus_share))
     rows["accepted"] = (random.random(row_count) < 0.03 + has_bonus * (0.1 + 0.3 * rows.income)).astype(int)
     rows["weight"] = np.where(rows.accepted == 1, 1, 10)
     treatment = {"column": "offer", "values": ["none", "bonus"], "propensity_column": "p"}
@@ -60,6 +60,16 @@ def test_cutoff_of_sampled_log_keeps_its_fraction_on_its_training_rows(cluster, 
     assert policy == run_reference(job_path) and json.loads(policy)["format"] == 3
     arguments = [tmp_path / "policy.json", tmp_path / "data", "--fail-on-violation", *cluster.arguments]
     assert all(0.2 < cutoff["share"] <= 0.3 for cutoff in read_json("evaluate", *arguments)["cutoffs"])
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_sampled_log_with_a_rare_treatment_does_not_drift_from_itself(cluster, tmp_path, seed):
+    job_path = write_sampled_log(tmp_path, seed, CUTOFF | {"max_selected_fraction": "0.3"}, bonus_share=0.005)
+    (tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
+    arguments = [tmp_path / "policy.json", tmp_path / "data", "--max-psi", "0.0001", *cluster.arguments]
+    stability = read_json("evaluate", *arguments)["stability"][1]
+    assert stability["training_selection_rate"] == pytest.approx(stability["selection_rate"], abs=0.002)
+    assert stability["selection_rate"] > 0.1
 
 
 def write_budget_job(directory, seed, **members):
@@ -98,7 +108,7 @@ def test_budget_is_the_optimum_by_default_and_the_local_search_in_format_2(clust
     assert improved_count > 0
 
 
-def write_deep_budget_job(directory, limits, treatments):
+def write_deep_budget_job(directory, limits, treatments, is_uplift_constant=False):
     """The tree has 64 leaves, and the uplift of each offer rises with the score."""
     random, row_count = np.random.default_rng(0), 60_000
     grades, scores, offers = (random.integers(0, count, row_count) for count in (64, 16, len(treatments)))
@@ -106,6 +116,7 @@ def write_deep_budget_job(directory, limits, treatments):
         random.random(row_count)
         < 0.1 + (offers > 0) * random.uniform(0, 0.04, (len(treatments), 64))[offers, grades] * scores
     )
+    labels = offers > 0 if is_uplift_constant else labels
     columns = {"grade": grades, "score": scores, "offer": np.array(treatments)[offers], "accepted": labels.astype(int)}
     splits = [
         {
@@ -150,3 +161,10 @@ def test_search_that_exceeds_its_limits_equals_the_reference(cluster, unsolved_j
 @pytest.mark.xfail(strict=True, reason="the exact search ends after a fixed number of steps or states")
 def test_five_limits_on_64_leaves_are_solved(cluster, unsolved_job_path):
     assert json.loads(cluster.compute_policy(unsolved_job_path))["allocation"]["gap"] == "0"
+
+
+@pytest.mark.xfail(strict=True, reason="equal values for each unit of usage leave too many states")
+def test_one_limit_is_solved_if_all_leaves_have_the_same_uplift(cluster, tmp_path):
+    limits = [{"costs": {"a": 2}, "max_cost": 60_001}]
+    job_path = write_deep_budget_job(tmp_path, limits, ["control", "a"], is_uplift_constant=True)
+    assert json.loads(cluster.compute_policy(job_path))["allocation"]["gap"] == "0"

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "model/policy.h"
 
@@ -26,14 +27,22 @@ class TrainingRowCounter {
   // `policy` must outlive the counter.
   explicit TrainingRowCounter(const Policy& policy);
 
-  [[nodiscard]] bool has_weights() const { return !rows_per_weight_.empty(); }
+  [[nodiscard]] bool has_weights() const { return !scales_.empty(); }
   [[nodiscard]] Rational compute_size(TotalsView totals, const std::optional<std::string>& stratum) const;
   // `node` must have a split.
   [[nodiscard]] SplitRowCounts count_split_rows(const PolicyNode& node) const;
 
  private:
+  // A set has `rows_per_weight` rows for each unit of the sum of its treatments' W times their `factors`.
+  struct StratumScale {
+    std::vector<mpz_class> factors;
+    Rational rows_per_weight;
+
+    [[nodiscard]] mpz_class combine_weights(TotalsView totals) const;
+  };
+
   const Policy& policy_;
-  std::map<std::optional<std::string>, Rational> rows_per_weight_;  // By stratum. Empty without a weight column.
+  std::map<std::optional<std::string>, StratumScale> scales_;  // By stratum. Empty without a weight column.
 };
 
 }  // namespace exactsplit
