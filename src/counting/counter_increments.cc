@@ -194,7 +194,7 @@ HWY_INLINE bool increment_counter(Counter& counter) {
   bool is_zero = false;
   bool is_negative = false;
 #if HWY_ARCH_X86_64 && !HWY_IS_SANITIZER
-  if constexpr (sizeof(Counter) == 4) {
+  if constexpr (sizeof(Counter) == 4) {  // NOLINT(bugprone-branch-clone): the check ignores the instructions.
     asm("addl $1, %0" : "+m"(counter));
   } else if constexpr (sizeof(Counter) == 2) {
     asm("addw $1, %0" : "+m"(counter));
