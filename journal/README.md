@@ -28,6 +28,7 @@ reviewers in these entries are model instances that did not write the code in qu
 - [Strata in one pass](strata.md)
 - [Runner-ups and fixed splits](steering.md)
 - [Budgets as a multiple-choice knapsack](budgets.md)
+- [An exact search for budgets](exact-budgets.md)
 
 ## Input
 
@@ -40,6 +41,7 @@ reviewers in these entries are model instances that did not write the code in qu
 - [Footers and file lists of very many files](footer-batches.md)
 - [Reading Delta Lake and Iceberg tables](reading-tables.md)
 - [Resolving an Iceberg snapshot](iceberg-resolver.md)
+- [Which state of a table a job reads](table-identity.md)
 - [Reading CSV by row range](csv-reading.md)
 - [One viewer for each path](path-viewer.md)
 - [Noticing a changed input file](input-versions.md)
@@ -53,6 +55,7 @@ reviewers in these entries are model instances that did not write the code in qu
 - [Declared types](declared-types.md)
 - [`input.reader_version` served both users and `verify`](replay-rules.md)
 - [Review of the checks against wrong results](input-review.md)
+- [Input that no reader can decide](undecidable-input.md)
 - [Synthetic data](synthetic-data.md)
 - [The realistic synthetic model](realistic-model.md)
 - [Pruning by the filter](filter-pruning.md)
@@ -60,6 +63,7 @@ reviewers in these entries are model instances that did not write the code in qu
 ## Memory and caches
 
 - [The worker cache](worker-cache.md)
+- [Cache keys come from the rules that a read uses](cache-keys.md)
 - [Stripes and blocks](blocks.md)
 - [The block store, `prepare` and blocks in shared storage](block-store.md)
 - [Bins that do not fit in memory](bin-overflow.md)
@@ -69,6 +73,7 @@ reviewers in these entries are model instances that did not write the code in qu
 - [Small jobs beside a large one](small-jobs.md)
 - [Priorities, fair shares and one admission rule](scheduling.md)
 - [Shared scans](shared-scans.md)
+- [One order for the waits between jobs](order-of-waits.md)
 - [A working day: reuse, shared scans and priorities together](working-day.md)
 
 ## Reduction and placement
@@ -95,6 +100,7 @@ reviewers in these entries are model instances that did not write the code in qu
 
 - [Recovery protocol](recovery-protocol.md)
 - [Checkpoints within a step](tile-checkpoints.md)
+- [Histories](histories.md)
 - [Joins, restarts and slow members within a step](membership-within-a-step.md)
 - [Machines that come and go](churn.md)
 - [The recovery bound, and an audit of waits](recovery-bound.md)
@@ -113,6 +119,10 @@ reviewers in these entries are model instances that did not write the code in qu
 - [Plans need no durability barrier](plan-durability.md)
 - [Checks of a policy against the store](stored-policies.md)
 - [Bundle format](bundle-format.md)
+- [A request that timed out may take effect at any later time](late-requests.md)
+- [`gc` removes only what it can prove is its own and old](gc-proofs.md)
+- [What no release can repair after a rollback or a restore](rollback-and-restore-limits.md)
+- [Where a command may write](outputs.md)
 
 ## Analysis and deployment
 
@@ -121,6 +131,9 @@ reviewers in these entries are model instances that did not write the code in qu
 - [False effects that the input's own columns expose](inferred-checks.md)
 - [Checks that ignore names](name-blind-checks.md)
 - [Confounding that no single column shows](joint-confounding.md)
+- [One path for the checks of labels, amounts and weights](outcome-levels.md)
+- [Checking propensities without a feature](propensity-calibration.md)
+- [Recognizing training rows](training-overlap.md)
 - [The cost of an evaluation](evaluation-cost.md)
 - [Qini curves](qini.md)
 - [Repeated rows](repeated-rows.md)
@@ -145,6 +158,7 @@ reviewers in these entries are model instances that did not write the code in qu
 ## Source
 
 - [Source layers and reader rules](source-layers.md)
+- [Releasing with Clang](compiler.md)
 
 ## Measurements
 
