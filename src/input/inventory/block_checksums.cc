@@ -83,15 +83,25 @@ void BlockChecksums::remove_record() const { ::unlink(record_path_.c_str()); }
 
 uint64_t BlockChecksums::get_block_size() const { return compute_block_size(file_size_); }
 
+uint64_t BlockChecksums::get_checksum_offset(uint64_t offset) const {
+  return offset / get_block_size() * sizeof(Checksum);
+}
+
 std::optional<bool> BlockChecksums::matches_blocks(uint64_t offset, ByteView blocks) const {
+  if (const std::shared_ptr<const Bytes> cached = ObjectChunkCache::find_bytes(cache_key_))
+    return matches_blocks(offset, blocks, *cached);
+  if (record_path_.empty()) return std::nullopt;
   Bytes checksums;
   append_checksums(blocks, file_size_, checksums);
-  const uint64_t checksum_offset = offset / get_block_size() * sizeof(Checksum);
-  if (const std::shared_ptr<const Bytes> cached = ObjectChunkCache::find_bytes(cache_key_))
-    return ByteView(*cached).substr(checksum_offset).starts_with(checksums);
   Bytes recorded(checksums.size(), '\0');
-  if (record_path_.empty() || !try_read_record(record_path_, checksum_offset, recorded)) return std::nullopt;
+  if (!try_read_record(record_path_, get_checksum_offset(offset), recorded)) return std::nullopt;
   return recorded == checksums;
+}
+
+bool BlockChecksums::matches_blocks(uint64_t offset, ByteView blocks, ByteView file_checksums) const {
+  Bytes checksums;
+  append_checksums(blocks, file_size_, checksums);
+  return file_checksums.substr(get_checksum_offset(offset)).starts_with(checksums);
 }
 
 }  // namespace exactsplit

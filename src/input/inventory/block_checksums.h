@@ -29,8 +29,12 @@ class BlockChecksums {
   // `offset` must be a multiple of the block size, and `blocks` must end at another or at the end of the file. Returns
   // nothing if the checksums are not kept.
   [[nodiscard]] std::optional<bool> matches_blocks(uint64_t offset, ByteView blocks) const;
+  // The same, with the checksums of the whole file.
+  [[nodiscard]] bool matches_blocks(uint64_t offset, ByteView blocks, ByteView file_checksums) const;
 
  private:
+  [[nodiscard]] uint64_t get_checksum_offset(uint64_t offset) const;
+
   std::string cache_key_;
   std::filesystem::path record_path_;  // Empty if there can be no record.
   uint64_t file_size_;

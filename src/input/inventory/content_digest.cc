@@ -138,7 +138,7 @@ std::string ContentHasher::finish_digest() {
   return std::string(kDigestPrefix) + encode_hex(digest);
 }
 
-std::string hash_content(const FileReader& reader) {
+std::string hash_content(const FileReader& reader, Bytes* block_checksums) {
   const bool is_local = is_local_uri(reader.get_uri());
   ContentHasher hasher;
   Bytes checksums;
@@ -147,6 +147,7 @@ std::string hash_content(const FileReader& reader) {
     hasher.append_bytes(part);
   });
   std::string digest = hasher.finish_digest();
+  if (block_checksums != nullptr) *block_checksums = checksums;
   if (is_local) BlockChecksums(digest, reader.get_size()).save_checksums(std::move(checksums));
   return digest;
 }

@@ -35,7 +35,8 @@ class ContentHasher {
 };
 
 // Reads the whole file, and returns "sha256:HEX". Saves the BlockChecksums of a local:// file.
-std::string hash_content(const FileReader& reader);
+// `block_checksums`, unless null, receives a copy of them.
+std::string hash_content(const FileReader& reader, Bytes* block_checksums = nullptr);
 
 // Returns hash_content for the version of a file that `status` describes. Each version is hashed once.
 // Thread-safe. Throws as FileReader does.

@@ -128,7 +128,6 @@ void PinnedFiles::read_verified_file(size_t file_index, const std::function<void
   } catch (const Error& error) {
     const std::shared_ptr<ReplicaVerifier>& verifier = slots_[file_index].verifier;
     if (!verifier || error.get_kind() == ErrorKind::kUnavailable) throw;
-    verifier->reset_verification();
     verifier->verify_content(*open_counted_file(inventory_.files[file_index]));
     throw;
   }

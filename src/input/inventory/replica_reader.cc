@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
@@ -52,15 +53,8 @@ class ReplicaReader final : public FileReader {
 
   void read_blocks(uint64_t offset, std::span<char> blocks) const {
     source_->read_into(offset, blocks);
-    const ByteView bytes(blocks.data(), blocks.size());
-    std::optional<bool> is_intact = checksums_.matches_blocks(offset, bytes);
-    if (!is_intact.has_value()) {
-      verifier_->verify_content(*source_);
-      is_intact = checksums_.matches_blocks(offset, bytes);
-    }
-    if (is_intact.value_or(true)) return;
+    if (verifier_->matches_blocks(*source_, checksums_, offset, ByteView(blocks.data(), blocks.size()))) return;
     checksums_.remove_record();
-    verifier_->reset_verification();
     throw_corrupt_replica(
         *this, fmt::format("the {} bytes at offset={} differ from the pinned content", blocks.size(), offset));
   }
@@ -76,18 +70,25 @@ class ReplicaReader final : public FileReader {
 
 }  // namespace
 
-void ReplicaVerifier::verify_content(const FileReader& reader) {
-  const std::lock_guard lock(mutex_);
-  if (is_verified_) return;
+Bytes ReplicaVerifier::verify_content(const FileReader& reader) const {
   std::string digest;
-  reader.run_with_version_check([&] { digest = hash_content(reader); });
+  Bytes checksums;
+  reader.run_with_version_check([&] { digest = hash_content(reader, &checksums); });
   if (digest != digest_) throw_corrupt_replica(reader, fmt::format("it has {}, expected {}", digest, digest_));
-  is_verified_ = true;
+  return checksums;
 }
 
-void ReplicaVerifier::reset_verification() {
+bool ReplicaVerifier::matches_blocks(const FileReader& reader, const BlockChecksums& checksums, uint64_t offset,
+                                     ByteView blocks) {
+  if (const std::optional<bool> is_intact = checksums.matches_blocks(offset, blocks)) return *is_intact;
   const std::lock_guard lock(mutex_);
-  is_verified_ = false;
+  if (!retained_checksums_.empty()) return checksums.matches_blocks(offset, blocks, retained_checksums_);
+  // Another thread may have saved them meanwhile.
+  if (const std::optional<bool> is_intact = checksums.matches_blocks(offset, blocks)) return *is_intact;
+  Bytes file_checksums = verify_content(reader);
+  const bool is_intact = checksums.matches_blocks(offset, blocks, file_checksums);
+  if (std::exchange(is_hashed_, true)) retained_checksums_ = std::move(file_checksums);
+  return is_intact;
 }
 
 std::unique_ptr<FileReader> create_replica_reader(std::unique_ptr<FileReader> source,

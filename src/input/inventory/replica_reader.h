@@ -4,6 +4,7 @@
 #include <mutex>
 #include <string>
 
+#include "input/inventory/block_checksums.h"
 #include "input/io/file_reader.h"
 
 namespace exactsplit {
@@ -16,18 +17,21 @@ class ReplicaVerifier {
 
   [[nodiscard]] const std::string& get_digest() const { return digest_; }
 
-  // Hashes the whole file, unless a call since reset_verification has. Throws kUnavailable if the digest differs.
-  void verify_content(const FileReader& reader);
-  void reset_verification();
+  // Hashes the whole file, and saves and returns its block checksums. Throws kUnavailable if the digest differs.
+  Bytes verify_content(const FileReader& reader) const;
+  // As BlockChecksums::matches_blocks, but calls verify_content if `checksums` are not kept. If they are lost again, it
+  // retains those of a second call, so that the file is not hashed for each read.
+  bool matches_blocks(const FileReader& reader, const BlockChecksums& checksums, uint64_t offset, ByteView blocks);
 
  private:
   const std::string digest_;
   std::mutex mutex_;
-  bool is_verified_ = false;
+  bool is_hashed_ = false;
+  Bytes retained_checksums_;
 };
 
-// Returns a reader that checks each read from `source` against the saved BlockChecksums of the digest. Without them,
-// it first calls verify_content, which saves them. Its reads throw kUnavailable if the replica is corrupt.
+// Returns a reader that checks each read from `source` against the block checksums of the digest. Its reads throw
+// kUnavailable if the replica is corrupt.
 std::unique_ptr<FileReader> create_replica_reader(std::unique_ptr<FileReader> source,
                                                   std::shared_ptr<ReplicaVerifier> verifier);
 
