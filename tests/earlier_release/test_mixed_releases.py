@@ -135,6 +135,23 @@ def test_earlier_release_names_the_remedy_after_a_rollback(deployment, tmp_path,
     deployment.read_output("verify", export_bundle(deployment, worker, job_path), "--cluster", worker.address)
 
 
+def test_replication_waits_for_the_upgrade_of_all_holders(deployment, tmp_path):
+    job, table = CASES["label"]
+    write_job(tmp_path / "earlier", job, [table])
+    job = job | {"input": {"paths": ["local://data"], "expected_row_count": len(table), "reader_version": 5}}
+    (job_path := tmp_path / "local.json").write_text(json.dumps(job))
+    (tmp_path / "later").mkdir()
+    holder = deployment.start_worker("--data-directory", tmp_path / "earlier", program=EARLIER_PROGRAM)
+    leader = deployment.start_worker("--data-directory", tmp_path / "later")
+    arguments = ["replicate", job_path, "--cluster", leader.address, "--timeout", "4s"]
+    process = run_program(deployment, PROGRAM, *arguments)
+    assert process.returncode == 3 and holder.address in process.stderr, process.stderr
+    assert "finish the upgrade" in process.stderr
+    holder.stop_process()
+    deployment.start_worker("--data-directory", tmp_path / "earlier")
+    assert run_program(deployment, PROGRAM, *arguments).returncode == 0
+
+
 @pytest.mark.xfail(strict=True, reason="Release 0.6.0 reads the inventory of every job that has computed the policy")
 def test_earlier_release_evaluates_its_policy_after_a_later_rerun(deployment, tmp_path):
     job = write_case(tmp_path, "label")

@@ -1,5 +1,6 @@
 """`exactsplit replicate` with damaged copies, stalled disks and little room."""
 
+import contextlib
 import json
 import shutil
 
@@ -41,6 +42,37 @@ def test_damaged_last_copy_is_refused_after_the_others_are_copied(holders):
     shutil.copy(holders.paths[0], path)
     assert holders.replicate_files(2, worker)["digest"] == digest
     assert holders.count_copies() == {2}
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_file_without_a_readable_copy_waits_after_the_others_are_copied(holders, file_faults, is_deleted):
+    worker = holders.add_worker(holders.paths, launcher=file_faults.launcher)
+    cite_inventory(holders, holders.replicate_files(1, worker)["digest"])
+    name = holders.paths[0].name
+    if is_deleted:
+        (holders.directories[0] / "loans/night" / name).unlink()
+    arguments = [*holders.list_arguments(2, worker), "--timeout", "4s"]
+    with contextlib.nullcontext() if is_deleted else file_faults.enable_fault("read_error", f"*/disk0/*/{name}"):
+        # The absent holder may also be the missing target.
+        for has_target in (False, True):
+            if has_target:
+                holders.add_worker()
+            error = run_command(*arguments, exit_code=3, env=holders.deployment.environment).stderr
+            assert f'{name}": no reachable worker can read' in error
+    assert list_names(holders.directories[1]) == {path.name for path in holders.paths[1:]}
+
+
+def test_copies_without_a_recorded_digest_name_the_replicated_inventory(holders):
+    worker = holders.add_worker(holders.paths)
+    cite_inventory(holders, holders.pin_inventory(worker)["input"]["inventory"])
+    shutil.rmtree(holders.deployment.store / "file_digests")
+    survivor = holders.add_worker()
+    digest = holders.replicate_files(2, worker)["digest"]
+    assert worker.stop_process() == 0
+    holders.add_worker()
+    assert "the digest that an earlier replicate printed" in holders.read_refusal(2, survivor)
+    cite_inventory(holders, digest)
+    assert holders.replicate_files(2, survivor)["copied_file_count"] == FILE_COUNT
 
 
 def test_damaged_copy_is_replaced_from_the_intact_one(holders):

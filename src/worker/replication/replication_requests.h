@@ -48,7 +48,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Survey, directory, paths, volumes)
 
 // Hashes and syncs the receiver's copies of `files`.
 struct SurveyRequest {
-  static constexpr std::string_view kName = "survey";
+  // Change it with the format, so that a worker of another release lacks the route.
+  static constexpr std::string_view kName = "survey-2";
   using Response = Survey;
 
   std::vector<PinnedVersion> files;

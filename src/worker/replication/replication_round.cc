@@ -50,6 +50,9 @@ void ReplicationRound::survey_worker(size_t worker_index, size_t first_file_inde
       volume.first_file_index += first_file_index;
       if (survey.volumes.empty() || survey.volumes.back().device != volume.device) survey.volumes.push_back(volume);
     }
+  } catch (const EarlierReleaseError& error) {
+    // Without its copies, the other workers would receive surplus ones.
+    throw_unavailable("cannot list the copies of worker={}: {}", workers_[worker_index].api_address, error.what());
   } catch (const Error& error) {
     survey = {.directory = {.error = error.what()}};
     const std::scoped_lock lock(mutex_);
@@ -101,8 +104,18 @@ void ReplicationRound::add_surveyed_path(size_t worker_index, const SurveyedPath
   placements_[index].holder_indices.push_back(worker_index);
 }
 
-// A worker that has not answered may be a holder or a target.
+void ReplicationRound::check_all_files_reachable() const {
+  for (size_t index = 0; index < files_.size(); ++index) {
+    if (placements_[index].holder_indices.empty() && !mismatches_.contains(index)) {
+      throw_unavailable("cannot replicate {}: no reachable worker can read its listed version",
+                        quote_text(files_[index].uri));
+    }
+  }
+}
+
+// A worker that is down or has not answered may be a holder or a target.
 void ReplicationRound::throw_shortage(const std::string& message) const {
+  check_all_files_reachable();
   throw Error(has_failed_survey_ ? ErrorKind::kUnavailable : ErrorKind::kRefused, message);
 }
 
@@ -147,13 +160,9 @@ bool ReplicationRound::survey_workers() {
 }
 
 size_t ReplicationRound::plan_copies(size_t copy_count, uint32_t reduction_radix) {
-  for (size_t index = 0; index < files_.size(); ++index) {
-    placements_[index].size_bytes = files_[index].size_bytes;
-    if (placements_[index].holder_indices.empty() && !mismatches_.contains(index)) {
-      throw_unavailable("cannot replicate {}: no reachable worker can read its listed version",
-                        quote_text(files_[index].uri));
-    }
-  }
+  // A holder that has not answered soon answers or loses its lease, and is a target until then.
+  if (has_failed_survey_) check_all_files_reachable();
+  for (size_t index = 0; index < files_.size(); ++index) placements_[index].size_bytes = files_[index].size_bytes;
   // Members steal tasks only in their grid row, so a copy set is as large as one.
   targets_ = place_copies(directories_, placements_, copy_count, compute_side_length(reduction_radix, workers_.size()));
   size_t missing_count = 0;
@@ -171,12 +180,15 @@ size_t ReplicationRound::plan_copies(size_t copy_count, uint32_t reduction_radix
     missing_bytes += targets_[index].size() * files_[index].size_bytes;
   }
   if (missing_count == 0 && !lost_indices.empty()) {
+    check_all_files_reachable();
+    const PinnedVersion& file = files_[lost_indices.front()];
     throw_shortage(fmt::format(
         "cannot replicate {}: it has no intact copy: {}; files without an intact copy: {}; restore the pinned bytes on "
-        "any worker",
-        quote_text(files_[lost_indices.front()].uri),
-        fmt::join(mismatches_.at(lost_indices.front()) | std::views::take(kMaxReasonCount), "; "),
-        lost_indices.size()));
+        "any worker{}",
+        quote_text(file.uri), fmt::join(mismatches_.at(lost_indices.front()) | std::views::take(kMaxReasonCount), "; "),
+        lost_indices.size(),
+        is_content_digest(file.version) ? ""
+                                        : ", or set input.inventory to the digest that an earlier replicate printed"));
   }
   state_.total_bytes = state_.copied_bytes + missing_bytes;
   return missing_count;

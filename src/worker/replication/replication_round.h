@@ -43,7 +43,8 @@ class ReplicationRound {
 
   // Returns the number of copies to create, which is 0 only if each file has `copy_count`. Throws kRefused if the
   // workers cannot hold them, or if the only missing ones are of files whose copies all differ from the pinned content.
-  // Throws kUnavailable instead if a worker has not answered, and if a file has no reachable copy.
+  // Throws kUnavailable instead if a worker has not answered, or if a file has no reachable copy. The
+  // copies of the other files are created first.
   size_t plan_copies(size_t copy_count, uint32_t reduction_radix);
 
   // Records failures in the state.
@@ -53,6 +54,8 @@ class ReplicationRound {
   void survey_worker(size_t worker_index, size_t first_file_index, const EncodedInspection<SurveyRequest>& request);
   void describe_directories();
   void add_surveyed_path(size_t worker_index, const SurveyedPath& path);
+  // Throws kUnavailable if no worker has read a copy of a file, intact or not.
+  void check_all_files_reachable() const;
   [[noreturn]] void throw_shortage(const std::string& message) const;
   [[noreturn]] void throw_too_few_holders(size_t file_index, size_t copy_count) const;
   [[nodiscard]] std::vector<std::vector<Transfer>> list_transfers() const;
