@@ -2,6 +2,7 @@
 
 import contextlib
 import numbers
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -13,6 +14,7 @@ from uuid import UUID
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute
 import pyarrow.parquet
 
 from .errors import RefusedError
@@ -81,13 +83,20 @@ def convert_frame(
 
 
 def convert_other_columns(data: Frame, column_names: Collection[str]) -> dict[str, Column]:
-    """Returns the columns that are not in `column_names`, except those that the program could not read."""
+    """Returns the columns that are not in `column_names`, and the levels of an index that hold more than positions.
+
+    A column that the program could not read, or whose name is repeated, becomes one of an unsupported type, which the
+    program lists in `unchecked_columns`.
+    """
+    names = list_column_names(data)
     columns = {}
-    for index, name in enumerate(list_column_names(data)):
+    for index, name in enumerate(names):
         if name not in column_names:
-            with contextlib.suppress(pa.ArrowException, TypeError, ValueError):
-                columns[name] = _convert_other_column(_get_column(data, index))
-    return {name: values for name, values in columns.items() if _is_profiled_type(values.type)}
+            columns[name] = _convert_other_column(data, index)
+    for name, count in Counter(names).items():
+        if count > 1 and name in columns:
+            columns[name] = _create_unsupported_column(len(data))
+    return columns | _convert_index(data) if isinstance(data, pd.DataFrame) else columns
 
 
 def write_columns(columns: dict[str, Column], directory: Path) -> None:
@@ -161,7 +170,40 @@ def _replace_mixed_booleans(column: pd.Series) -> pd.Series:
     return pd.Series([int(value) if isinstance(value, bool | np.bool_) else value for value in column], dtype=object)
 
 
-def _convert_other_column(column: pd.Series) -> Column:
+def _convert_index(data: pd.DataFrame) -> dict[str, Column]:
+    """Names the levels as to_parquet does. Omits unnamed integers, and the copy of a column."""
+    columns = {}
+    names = list_column_names(data)
+    for index, name in enumerate(data.index.names):
+        level = data.index.get_level_values(index)
+        if name is None and pd.api.types.is_integer_dtype(level.dtype):
+            continue
+        if str(name) in names and level.equals(pd.Index(data.iloc[:, names.index(str(name))])):
+            continue
+        is_distinct = name is not None and str(name) not in names and str(name) not in columns
+        columns[str(name) if is_distinct else f"__index_level_{index}__"] = _convert_other_column(level.to_frame(), 0)
+    return columns
+
+
+def _create_unsupported_column(row_count: int) -> Column:
+    return pa.nulls(row_count, pa.list_(pa.int8()))
+
+
+def _convert_other_column(data: Frame, index: int) -> Column:
+    with contextlib.suppress(pa.ArrowException, TypeError, ValueError):
+        values = _convert_checked_values(_get_column(data, index))
+        if pa.types.is_run_end_encoded(values.type):
+            values = pyarrow.compute.run_end_decode(values)
+        if isinstance(values.type, pa.BaseExtensionType) and not _is_profiled_type(values.type):
+            values = values.cast(values.type.storage_type)
+        if pa.types.is_null(values.type):
+            return values.cast(pa.string())
+        if _is_profiled_type(values.type):
+            return values
+    return _create_unsupported_column(len(data))
+
+
+def _convert_checked_values(column: pd.Series) -> Column:
     """Only the checks read the column, so objects such as UUIDs or mixed dates may become their text."""
     try:
         values = _convert_column(column)

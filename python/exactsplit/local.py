@@ -58,6 +58,7 @@ def run_local_job(
                 raise RefusedError("invalid job at $.input: expected an object")
             job_input["paths"] = [str(data_path)]
             job_input.pop("inventory", None)
+            job_input.pop("snapshot", None)
             write_columns(convert_frame(load_frame(data), set(iterate_column_names(document)), [document]), data_path)
         job_path.write_text(json.dumps(document))
         arguments = ["run", str(job_path), f"--report={report_path}", *_format_options(worker_count, store)]
@@ -209,13 +210,20 @@ def _convert_used_columns(
             raise RefusedError(f"cannot load the policy: {type(error).__name__}: {error}") from error
         documents.append(policy.document)
     names = list_column_names(data)
-    column_names.update(name for name in names if any(_has_column_name(option, name) for option in options))
+    column_options = _remove_exclusions(options)
+    column_names.update(name for name in names if any(_has_column_name(option, name) for option in column_options))
     columns = convert_frame(data, column_names, documents, has_distinct_spellings="--distinct-spellings" in options)
     if has_all_columns:
         columns |= convert_other_columns(data, columns)
     else:  # An evaluation would check the row index as a serial number.
         columns[ROW_INDEX_COLUMN] = pa.array(np.arange(len(data)))
     return columns
+
+
+def _remove_exclusions(options: Sequence[str]) -> list[str]:
+    """The program reads no column of --exclude."""
+    pairs = itertools.pairwise(["", *options])
+    return [option for previous, option in pairs if previous != "--exclude" and not option.startswith("--exclude=")]
 
 
 def _has_column_name(option: str, name: str) -> bool:

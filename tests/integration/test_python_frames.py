@@ -1,12 +1,13 @@
 """Training, evaluation and decisions on DataFrames."""
 
 import json
-from datetime import date, datetime
+from datetime import date, datetime, time
 from decimal import Decimal
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute
 import pytest
 from exactsplit import RefusedError, apply_policy, compare_policies, evaluate_policy, run_local_job
 from support.jobs import create_job, create_table, write_job
@@ -383,6 +384,38 @@ def test_training_and_evaluation_read_check_columns(data):
     with pytest.warns(UserWarning, match="training"):
         evaluation = evaluate_policy(policy, rows, program=PROGRAM, options=OPTIONS)
     assert "sent" in evaluation.document["checked_columns"]
+
+
+@pytest.mark.filterwarnings("ignore:.*training")
+@pytest.mark.parametrize("cell", [pd.Timedelta(1), time(1), [1], {"a": 1}], ids=str)
+def test_evaluation_lists_column_of_unsupported_type_as_unchecked(data, policy, cell):
+    rows = data.assign(other=[cell] * len(data))
+    for table in (rows, pa.table(rows)):
+        evaluation = evaluate_policy(policy, table, program=PROGRAM, options=OPTIONS)
+        assert evaluation.document["unchecked_columns"] == ["other"]
+
+
+@pytest.mark.parametrize("kind", ["json", "bool8", "run ends", "index", "unnamed index"])
+def test_evaluation_checks_encoded_column_and_index(data, policy, kind):
+    rows = data.assign(accepted=(data.offer == "a").astype(int))
+    flags = pa.array(rows.accepted, pa.int8())
+    tables = {
+        "json": pa.table(rows).append_column("other", flags.cast(pa.string()).cast(pa.json_())),
+        "bool8": pa.table(rows).append_column("other", flags.cast(pa.bool8())),
+        "run ends": pa.table(rows).append_column("other", pyarrow.compute.run_end_encode(flags.cast(pa.int64()))),
+        "index": rows.set_index(rows.accepted.rename("other")),
+        "unnamed index": rows.set_index(pd.to_datetime(rows.accepted.to_numpy(), unit="D")),
+    }
+    with pytest.raises(RefusedError, match="other|__index_level_0__"):
+        evaluate_policy(policy, tables[kind], program=PROGRAM, options=OPTIONS)
+
+
+@pytest.mark.filterwarnings("ignore:.*training")
+@pytest.mark.parametrize("options", [["--exclude=delay"], ["--exclude", "delay"]])
+def test_evaluation_accepts_excluded_column_of_any_type(data, policy, options):
+    rows = data.assign(delay=pd.Timedelta(1))
+    evaluation = evaluate_policy(policy, rows, program=PROGRAM, options=[*OPTIONS, *options])
+    assert (evaluation.document["excluded_columns"], evaluation.document["unchecked_columns"]) == (["delay"], [])
 
 
 def test_evaluation_refuses_confounding_by_feature_without_split(data):
