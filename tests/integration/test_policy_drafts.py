@@ -35,6 +35,16 @@ def list_rules(policy):
     return [(node["id"], node["split"] and [node["split"].get(key) for key in keys]) for node in policy["nodes"]]
 
 
+@pytest.mark.parametrize("other_filter", [None, [], [{"column": "x", "op": "<", "value": 2}]])
+def test_draft_keeps_filter_unless_other_job_has_one(cluster, tmp_path, other_filter):
+    conditions = [{"column": "x", "op": ">", "value": -1}]
+    path, _ = save_policy(cluster, write_training_job(tmp_path / "training", input={"filter": conditions}))
+    members = {} if other_filter is None else {"input": {"filter": other_filter}}
+    other_path = write_training_job(tmp_path / "other", 1, **members)
+    job = json.loads(run_command("init", "--from", path, "--job", other_path, *cluster.arguments).stdout)
+    assert job["input"]["filter"] == (conditions if other_filter is None else other_filter)
+
+
 def test_init_requests_runner_ups(cluster, policy_path, tmp_path):
     arguments = ["--label", "accepted", "--treatment", "offer", "--control", "control"]
     job, _, policy = run_draft(cluster, tmp_path, policy_path.parent / "data", *arguments)

@@ -59,6 +59,12 @@ Json draft_job_from_policy(const PolicyDraftOptions& options, const InputOptions
       parse_outcome_summary(bundle ? bundle->outcome : fetch_job_outcome(client, get_job_of_policy(client, policy)));
   Json job = outcome.job_document;
   job["input"] = input.build_input(job.at("input"));
+  // The filter may exclude a holdout, so only another filter replaces it.
+  if (const Json& old_input = outcome.job_document.at("input");
+      old_input.contains("filter") && !job["input"].contains("filter")) {
+    job["input"]["filter"] = old_input.at("filter");
+    fmt::println(stderr, "note: --job has no input.filter, so the job keeps the policy's");
+  }
   if (const Json types = input.build_types(); !types.empty()) job["types"].update(types);
   std::ignore = parse_job(job);
   job.erase("max_bins");
