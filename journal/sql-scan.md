@@ -50,6 +50,5 @@ The difference grows with the footers, which the schema check reads once more.
 
 ## Limits
 
-A file that is rewritten after the export is not compared with its partition directory again: the query reads the stored cell, where `apply` refuses.
-Nor is its footer checked again for a legacy calendar.
+Until 0.7.0, a [rewritten file](bugs/sql-rewritten-file.md) was not compared with its partition directory again, nor its footer checked for a legacy calendar.
 S3 is refused for `--input`, because the client may lack the workers' credentials, and DuckDB's extension for it was not available to test.

@@ -24,18 +24,19 @@ namespace {
 // Converts the cells of one source. Derived columns precede the source's, because DuckDB renames the second of two
 // columns with one name, except in the outermost SELECT. A conversion may raise an error, so the filter precedes all
 // but its own. DuckDB moves a WHERE that can itself raise an error above the conversions, so the filter is a column.
+// Without the innermost fence, PostgreSQL would fold the casts of a view's constant even in branches that no row takes.
 constexpr std::string_view kValuesFormat = R"(  SELECT
 {conversions}    source.*
   FROM (SELECT
     {filter} AS exactsplit_is_kept,
     *
   FROM (SELECT
-{filter_conversions}    {row_column}source.*
-    FROM {relation} AS source{fence}) AS source) AS source
+{filter_conversions}    source.*
+    FROM (SELECT {row_column}source.* FROM {relation} AS source{fence}) AS source{fence}) AS source) AS source
   WHERE exactsplit_is_kept{fence})";
 
 // DuckDB inlines a reference to a column of the same SELECT, so each step of the spelling check has its own. A table
-// may be a stream that can be read only once, so the rows are materialized if the category check reads them.
+// may be a stream that can be read only once, so the rows are materialized if a check of drift reads them.
 constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
 {values}
 ), exactsplit_spellings AS (
@@ -59,7 +60,7 @@ constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
 ), exactsplit_decisions AS (
   SELECT
 {decisions}    {own_columns}
-  FROM exactsplit_routed_rows AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf{stratum_match}{check}
+  FROM {decided_rows}{check}
 )
 SELECT * FROM exactsplit_decisions{input_check}
 )";
@@ -160,11 +161,12 @@ class QueryBuilder {
     add_decision("CAST(l.id AS BIGINT)", kLeafColumn);
     add_treatment_decision();
     for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) add_cutoff(index);
-    if (!checks.checks_matches) return;
-    category_check_ = format_sql_category_check(
-        dialect, policy, "exactsplit_routed_rows",
-        has_strata() ? fmt::format("coalesce({}, '')", stratum_alias_) : "''",
-        [this](const std::string& feature) { return add_conversion(feature, ColumnKind::kCategorical); });
+    if (checks.checks_matches)
+      drift_check_ = format_sql_category_check(
+          dialect, policy, "exactsplit_routed_rows",
+          has_strata() ? fmt::format("coalesce({}, '')", stratum_alias_) : "''",
+          [this](const std::string& feature) { return add_conversion(feature, ColumnKind::kCategorical); });
+    if (!checks.training_distributions.empty()) add_stability_check(checks.training_distributions);
   }
 
   [[nodiscard]] std::string format_values() const {
@@ -180,18 +182,19 @@ class QueryBuilder {
     for (const auto* columns : {&filter_conversions_, &conversions_, &folded_spellings_, &spelling_aliases_}) {
       for (const std::string& name : std::views::keys(*columns)) derived_columns += ", " + name;
     }
+    const std::string tree = conversions_.empty() ? tree_
+                                                  : fmt::format(fmt::runtime(syntax_.eager_format),
+                                                                fmt::join(std::views::keys(conversions_), ", "), tree_);
     return fmt::format(
         kQueryFormat, fmt::arg("values", values), fmt::arg("folded_spellings", format_columns(folded_spellings_)),
         fmt::arg("spelling_aliases", format_columns(spelling_aliases_)),
-        fmt::arg("input_check", input_.check.empty() ? "" : "\nWHERE " + input_.check), fmt::arg("tree", tree_),
+        fmt::arg("input_check", input_.check.empty() ? "" : "\nWHERE " + input_.check), fmt::arg("tree", tree),
         fmt::arg("joined_levels", fmt::join(joined_levels_, "")), fmt::arg("joined_level_count", joined_levels_.size()),
-        fmt::arg("leaf_columns", get_key_columns() + leaf_columns_),
-        fmt::arg("stratum_match", format_stratum_match("l")),
+        fmt::arg("leaf_columns", get_key_columns() + leaf_columns_), fmt::arg("decided_rows", format_decided_rows()),
         fmt::arg("leaf_rows", fmt::format("({})", fmt::join(std::views::values(leaf_rows_), "),\n    ("))),
-        fmt::arg("materialization", category_check_.empty() ? "" : syntax_.materialized),
-        fmt::arg("fence", syntax_.fence), fmt::arg("select_all", syntax_.select_all),
-        fmt::arg("check", category_check_.empty() ? "" : "\n  WHERE " + category_check_),
-        fmt::arg("decisions", decisions_),
+        fmt::arg("materialization", drift_check_.empty() ? "" : syntax_.materialized), fmt::arg("fence", syntax_.fence),
+        fmt::arg("select_all", syntax_.select_all),
+        fmt::arg("check", drift_check_.empty() ? "" : "\n  WHERE " + drift_check_), fmt::arg("decisions", decisions_),
         fmt::arg("own_columns", fmt::format(fmt::runtime(syntax_.own_columns_format), derived_columns)));
   }
 
@@ -206,6 +209,11 @@ class QueryBuilder {
 
   [[nodiscard]] std::string format_stratum_match(std::string_view table) const {
     return has_strata() ? fmt::format(" AND {}.stratum = coalesce(r.{}, '')", table, stratum_alias_) : "";
+  }
+
+  [[nodiscard]] std::string format_decided_rows() const {
+    return "exactsplit_routed_rows AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf" +
+           format_stratum_match("l");
   }
 
   // Returns the name of the derived column that holds `column` read as `kind`.
@@ -372,11 +380,11 @@ class QueryBuilder {
       row += ", " +
              (threshold ? dialect_.format_number(*threshold) : fmt::format("CAST(NULL AS {})", syntax_.number_type));
     }
-    add_decision(
-        fmt::format("CASE WHEN l.threshold IS NULL OR r.{} {} l.threshold THEN l.treatment ELSE {} END",
-                    add_conversion(*score, ColumnKind::kNumeric),
-                    policy_.settings.constraints->select == Selection::kAbove ? ">" : "<=", format_treatment(0)),
-        kTreatmentColumn);
+    threshold_selection_ = fmt::format("r.{} {} l.threshold", add_conversion(*score, ColumnKind::kNumeric),
+                                       policy_.settings.constraints->select == Selection::kAbove ? ">" : "<=");
+    add_decision(fmt::format("CASE WHEN l.threshold IS NULL OR {} THEN l.treatment ELSE {} END", threshold_selection_,
+                             format_treatment(0)),
+                 kTreatmentColumn);
   }
 
   void add_cutoff(size_t index) {
@@ -388,6 +396,7 @@ class QueryBuilder {
     const std::string selection = fmt::format(
         "l.selects_{0} AND coalesce(r.{1} {2} l.threshold_{0}, r.{1} IS NOT NULL)", index,
         add_conversion(settings.score, ColumnKind::kNumeric), settings.select == Selection::kAbove ? ">" : "<=");
+    cutoff_selections_.push_back(selection);
     add_decision(has_strata() ? dialect_.format_if("l.id IS NULL", "NULL", selection) : selection,
                  get_cutoff_column(settings));
     if (settings.objective == Objective::kUplift) {
@@ -410,6 +419,30 @@ class QueryBuilder {
     }
   }
 
+  // Each leaf gets its cell in the leaves' distribution, and the cell of its selected rows in the others.
+  void add_stability_check(std::span<const DecisionDistribution> distributions) {
+    if (distributions.size() == 1 && policy_.nodes.size() == policy_.list_roots().size()) return;
+    SqlDriftCheck check(dialect_, distributions);
+    std::map<std::optional<std::string>, size_t> leaf_counts;
+    leaf_columns_ += ", cell_0";
+    for (auto& [node, row] : leaf_rows_)
+      row += fmt::format(", {}", check.get_first_cell(0, node->stratum) + leaf_counts[node->stratum]++);
+    check.add_distribution("l.cell_0", "the leaves");
+    for (size_t index = 1; index < distributions.size(); ++index) {
+      const bool is_cutoff = index <= cutoff_selections_.size();
+      leaf_columns_ += fmt::format(", cell_{}", index);
+      for (auto& [node, row] : leaf_rows_) {
+        const bool has_cell = is_cutoff || get_allocation(*node).threshold;
+        row += has_cell ? fmt::format(", {}", check.get_first_cell(index, node->stratum)) : ", CAST(NULL AS INTEGER)";
+      }
+      const std::string& selection = is_cutoff ? cutoff_selections_[index - 1] : threshold_selection_;
+      check.add_distribution(fmt::format("l.cell_{} + {}", index, dialect_.format_if(selection, "0", "1")),
+                             is_cutoff ? "the selection of cutoff " + policy_.settings.cutoffs[index - 1].name
+                                       : "the selection of the constraints");
+    }
+    drift_check_ = check.format_check(format_decided_rows(), drift_check_.empty() ? "true" : drift_check_);
+  }
+
   const SqlDialect& dialect_;
   const SqlSyntax& syntax_ = dialect_.syntax;
   const Policy& policy_;
@@ -429,7 +462,9 @@ class QueryBuilder {
   std::string leaf_columns_ = ", treatment";            // After the key columns.
   std::map<const PolicyNode*, std::string> leaf_rows_;  // The key and the values of leaf_columns_.
   std::string decisions_;
-  std::string category_check_;
+  std::string threshold_selection_;
+  std::vector<std::string> cutoff_selections_;
+  std::string drift_check_;
 };
 
 }  // namespace

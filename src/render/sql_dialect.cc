@@ -100,6 +100,7 @@ constexpr SqlEngine kSpark{
                .select_all = "SELECT * ",
                .materialized = "",
                .own_columns_format = "r.* EXCEPT ({})",
+               .eager_format = "CASE WHEN xxhash64({0}) % 2 < 2 THEN {1} END",
                .nested_level_count = kMaxTreeDepth,
                .refuses_unknown_strata = true},
     .identifier_quote = '`',

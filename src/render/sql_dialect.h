@@ -28,6 +28,8 @@ struct SqlSyntax {
   std::string_view row_column;  // Precedes source.*, if own_columns_format needs it.
   std::string_view own_columns_format = "r.* EXCLUDE ({})";  // Of the derived columns.
   std::string_view session_check;                            // Empty, or a condition that is true or raises an error.
+  // Of the list of conversions and an expression: evaluates all of the former, if the engine would skip unneeded ones.
+  std::string_view eager_format = "{1}";
   bool has_group_by_all = true;
   // Deeper levels are joins, because DuckDB evaluates a nested CASE on ever smaller vectors. See journal/sql-export.md.
   uint32_t nested_level_count = 8;

@@ -2,11 +2,13 @@
 
 #include <fmt/ranges.h>
 
+#include <array>
 #include <ranges>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
 #include "model/text.h"
+#include "render/sql_dates.h"
 #include "render/sql_values.h"
 
 // Paths and names are compared as BLOBs, to which the session's collation does not apply.
@@ -37,20 +39,21 @@ constexpr std::string_view kSchemaProblemFormat = R"((
       FROM parquet_schema([
         {patterns}
       ]) WHERE column_id > 0
-      WINDOW earlier AS (PARTITION BY encode(file_name) ORDER BY column_id ROWS UNBOUNDED PRECEDING EXCLUDE CURRENT ROW)
+      WINDOW earlier AS (PARTITION BY encode(file_name) ORDER BY column_id ASC ROWS UNBOUNDED PRECEDING EXCLUDE CURRENT ROW)
     ), fields AS (
-      SELECT *, min(balance) OVER (PARTITION BY encode(file_name) ORDER BY column_id) AS column_key FROM elements
+      SELECT *, min(balance) OVER (PARTITION BY encode(file_name) ORDER BY column_id ASC) AS column_key FROM elements
     ), file_columns AS (
       SELECT any_value(file_name) AS path, arg_min(name, column_id) AS column_name, any_value(duckdb_type) AS read_type,
-        if(count(*) = 1, any_value(concat(type, if(repetition_type = 'REPEATED', '[]', ''), if(type = 'INT96'
+        if(count(*) = 1, any_value(concat(type, if(repetition_type = 'REPEATED', '[]', ''),
+          if(duckdb_type = 'DATE', ' date', if(starts_with(duckdb_type, 'TIMESTAMP'), ' timestamp', '')), if(type = 'INT96'
           OR duckdb_type = 'TIMESTAMP WITH TIME ZONE' AND contains(logical_type, 'NanoSeconds'), ' truncated', ''))), '') AS stored_type,
         max(coalesce(precision, 0)) > {max_precision} AS is_misread,
         list_contains([{folded_names}], encode(translate(column_name, 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz'))) AS is_used
       FROM fields GROUP BY encode(file_name), column_key
     ), files AS (
       SELECT any_value(path) AS path,
-        coalesce(list(encode(concat(column_name, ' ', stored_type)) ORDER BY encode(column_name)) FILTER (is_used), []) AS layout,
-        list(read_type ORDER BY encode(column_name)) FILTER (is_used) AS read_types,
+        coalesce(list(encode(concat(column_name, ' ', stored_type)) ORDER BY encode(column_name) ASC) FILTER (is_used), []) AS layout,
+        list(read_type ORDER BY encode(column_name) ASC) FILTER (is_used) AS read_types,
         min(column_name) FILTER (is_misread AND encode(column_name) NOT IN ({omitted_names})) AS misread_name
       FROM file_columns GROUP BY encode(file_columns.path)
     )
@@ -59,10 +62,48 @@ constexpr std::string_view kSchemaProblemFormat = R"((
     FROM files QUALIFY misread_name IS NOT NULL OR layout != [{layout}] OR read_types != first(read_types) OVER (ORDER BY path)
   ))";
 
-// Every listing skips a file whose name begins with "." or "_".
+// Follows PartitionCheckSink. It reads all rows, because a job may skip a file by its directory.
+constexpr std::string_view kPartitionProblemFormat = R"((
+    SELECT concat('column ', {name}, ' of file ', path, ' differs from the value of its partition directory') AS problem
+    FROM (
+      SELECT *, if(typeof(cell) = 'BLOB', decode(TRY_CAST(cell AS BLOB)), CAST(cell AS VARCHAR) COLLATE "binary") AS raw_text,
+        trim(raw_text, ' ' || chr(9)) AS cell_text, {number} AS cell_number
+      FROM (
+        SELECT any_value(exactsplit_file) AS path, any_value({column}) AS cell FROM read_parquet([
+          {patterns}
+        ], hive_partitioning = false, union_by_name = true, filename = 'exactsplit_file')
+        GROUP BY encode(exactsplit_file), encode(CAST({column} AS VARCHAR))
+      ) AS source
+    ) JOIN (VALUES
+        {rows}
+    ) AS directories (directory_path, directory_text, directory_number, directory_time) ON encode(path) = encode(directory_path)
+    WHERE (regexp_full_match(raw_text, replace(regexp_escape(directory_text), '\+', '[+ ]'))
+      OR regexp_full_match(cell_text, replace(regexp_escape(trim(directory_text, ' ' || chr(9))), '\+', '[+ ]'))
+      OR if(isnan(directory_number), cell_number IS NULL, cell_number = directory_number
+        OR typeof(cell) = 'FLOAT' AND cell_number = TRY_CAST(directory_number AS FLOAT))
+      OR {time} = directory_time) IS NOT TRUE
+  ))";
+
+constexpr std::string_view kCalendarProblemFormat = R"((
+    SELECT concat('file ', file_name, ' has a legacy calendar, unlike at the export') AS problem FROM parquet_kv_metadata([
+        {patterns}
+      ]) WHERE {is_legacy}
+  ))";
+
+// These follow LegacyCalendar::add_metadata, by TemporalKind.
+constexpr std::array<std::string_view, 4> kLegacyCalendarTests = {
+    "",
+    "key = 'org.apache.spark.legacyDateTime' OR key = 'org.apache.spark.version' AND value < '3.0.0' "
+    "OR key = 'writer.date.proleptic' AND value = 'false'",
+    "key = 'org.apache.spark.legacyDateTime' OR key = 'org.apache.spark.version' AND value < '3.0.0'",
+    "key = 'org.apache.spark.legacyINT96' OR key = 'org.apache.spark.version' AND value < '3.1.0'"};
+constexpr std::array<std::string_view, 4> kTemporalSuffixes = {"", " date", " timestamp", " timestamp"};
+
+// A listing may select or refuse a hidden file, so only writers' markers, checksums and summaries may be added.
 constexpr std::string_view kAddedFileProblemFormat = R"((
     SELECT concat('file ', file, ' was added after the export') AS problem FROM glob([{patterns}])
-    WHERE NOT regexp_matches(file, '/[._][^/]*$') AND encode(file) NOT IN (SELECT encode(unnest([
+    WHERE NOT regexp_matches(file, '/(_SUCCESS|_(common_)?metadata|\.DS_Store|\._[^/]*|\.[^/]*\.crc)$')
+      AND encode(file) NOT IN (SELECT encode(unnest([
         {paths}
       ])))
   ))";
@@ -101,6 +142,39 @@ std::string format_directories(const ScanLayout& layout, const std::vector<Scann
       fmt::arg("names", fmt::join(layout.directory_columns | std::views::transform(quote_sql_identifier), ", ")));
 }
 
+// `files` have one layout.
+void add_partition_problems(const std::vector<ScannedFile>& files, std::vector<std::string>& problems) {
+  std::map<std::string, std::set<std::string>> paths_by_column;
+  std::map<std::string, std::vector<std::string>> rows_by_column;
+  for (const ScannedFile& file : files) {
+    for (const auto& [column, text, number, time] : file.stored_partitions) {
+      paths_by_column[column].insert(file.path);
+      rows_by_column[column].push_back(fmt::format(
+          "({}, {}, CAST({} AS DOUBLE), {})", format_sql_text(file.path), format_sql_text(text),
+          number ? fmt::format("'{}'", *number) : "NULL", time ? format_sql_time(*time) : "CAST(NULL AS HUGEINT)"));
+    }
+  }
+  for (const auto& [column, paths] : paths_by_column) {
+    problems.push_back(fmt::format(kPartitionProblemFormat, fmt::arg("name", format_sql_text(column)),
+                                   fmt::arg("column", quote_sql_identifier(column)),
+                                   fmt::arg("number", format_sql_number_or_nan("cell", {})),
+                                   fmt::arg("time", format_sql_sortable_time("cell", "cell_text")),
+                                   fmt::arg("patterns", format_lines(paths, format_path_pattern)),
+                                   fmt::arg("rows", fmt::join(rows_by_column.at(column), ",\n        "))));
+  }
+}
+
+void add_calendar_problem(const ScanLayout& layout, std::string_view patterns, std::vector<std::string>& problems) {
+  std::set<std::string_view> tests;
+  for (const ScannedField& field : std::views::values(layout.fields)) {
+    if (field.temporal_kind != TemporalKind::kNone && !field.min_microseconds)
+      tests.insert(kLegacyCalendarTests.at(static_cast<size_t>(field.temporal_kind)));
+  }
+  if (tests.empty()) return;
+  problems.push_back(fmt::format(kCalendarProblemFormat, fmt::arg("patterns", patterns),
+                                 fmt::arg("is_legacy", fmt::join(tests, "\n      OR "))));
+}
+
 }  // namespace
 
 void check_glob_pattern(std::string_view pattern) {
@@ -134,7 +208,9 @@ SqlInput create_parquet_input(const ParquetScanPlan& plan) {
                                              fmt::arg("directories", format_directories(layout, files)))};
     std::vector<std::string> fields;
     for (const auto& [name, field] : layout.fields) {
-      fields.push_back(fmt::format("{} {}{}", name, field.physical_type, field.is_truncated ? " truncated" : ""));
+      fields.push_back(fmt::format("{} {}{}{}", name, field.physical_type,
+                                   kTemporalSuffixes.at(static_cast<size_t>(field.temporal_kind)),
+                                   field.is_truncated ? " truncated" : ""));
       if (field.is_truncated) source.truncated_time_columns.insert(name);
       if (!field.min_microseconds) continue;
       source.relation = fmt::format(
@@ -146,6 +222,8 @@ SqlInput create_parquet_input(const ParquetScanPlan& plan) {
                                    fmt::arg("max_precision", kMaxSqlDecimalPrecision),
                                    fmt::arg("folded_names", folded_names), fmt::arg("omitted_names", omitted_names),
                                    fmt::arg("layout", format_blobs(fields))));
+    add_partition_problems(files, problems);
+    add_calendar_problem(layout, patterns, problems);
   }
   if (!plan.watched_patterns.empty()) {
     problems.push_back(fmt::format(kAddedFileProblemFormat,

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/cell_rules.h"
 #include "render/sql_input.h"
 
 namespace exactsplit {
@@ -15,10 +16,13 @@ namespace exactsplit {
 // DuckDB reads a Parquet decimal with a greater precision as a wrong DOUBLE.
 inline constexpr int kMaxSqlDecimalPrecision = 38;
 
+enum class TemporalKind : uint8_t { kNone, kDate, kTimestamp, kInt96 };
+
 // How files store a column that a policy reads.
 struct ScannedField {
   std::string physical_type;  // Such as "INT64".
   std::string logical_type;   // Only compared between files.
+  TemporalKind temporal_kind = TemporalKind::kNone;
   bool is_truncated = false;  // Whether it has nanoseconds that DuckDB discards.
   // The time before which a job converts or refuses its values, because they are in the Julian calendar.
   std::optional<int64_t> min_microseconds;
@@ -34,9 +38,18 @@ struct ScanLayout {
   auto operator<=>(const ScanLayout&) const = default;
 };
 
+// The value of a partition directory whose column a file also stores.
+struct StoredPartition {
+  std::string column;
+  std::string text;
+  std::optional<double> number;  // NaN means missing.
+  std::optional<Timestamp> time;
+};
+
 struct ScannedFile {
   std::string path;
-  std::vector<std::string> directory_texts;  // For ScanLayout::directory_columns. Empty means missing.
+  std::vector<std::string> directory_texts;        // For ScanLayout::directory_columns. Empty means missing.
+  std::vector<StoredPartition> stored_partitions;  // Of the used columns.
 };
 
 // The Parquet files of an input, as a job reads them. All texts are UTF-8, and all paths are absolute.
@@ -57,8 +70,8 @@ void check_glob_pattern(std::string_view pattern);
 // Returns the pattern of DuckDB's glob that matches only `path`. Throws as check_glob_pattern does.
 std::string escape_glob_pattern(std::string_view path);
 
-// Returns DuckDB's scans of these files. Its check fails if a file was added, an empty one has changed, or a schema no
-// longer has its layout. Thread-safe.
+// Returns DuckDB's scans of these files. Its check fails if a file was added, an empty one has changed, a schema no
+// longer has its layout, or a rewritten file contradicts its directory or has a legacy calendar. Thread-safe.
 SqlInput create_parquet_input(const ParquetScanPlan& plan);
 
 }  // namespace exactsplit

@@ -40,6 +40,7 @@ constexpr std::string_view kUndeclaredCategoryFormat = R"(CASE WHEN {value} IS N
       WHEN {is_text} THEN nullif({text}, '')
       WHEN {is_float} THEN {float_text}
       WHEN {is_decimal} AND {is_plain_decimal} AND NOT {is_tiny_decimal} THEN {decimal_text}
+      WHEN {is_decimal} AND {is_scaled_zero} THEN '0'
       ELSE {error} END)";
 
 constexpr std::string_view kInexactCategoryProblem =
@@ -177,6 +178,8 @@ std::string PortableSqlDialect::format_undeclared_category(const Cell& cell, con
                   // Outside this range, a category has an exponent.
                   fmt::arg("is_plain_decimal", format_match(cell.raw_text, "-?[0-9]{1,21}([.][0-9]+)?")),
                   fmt::arg("is_tiny_decimal", format_match(cell.raw_text, "-?0[.]0{6}.*[1-9].*")),
+                  // Spark prints an exponent outside ANSI mode.
+                  fmt::arg("is_scaled_zero", format_match(cell.raw_text, "0E-[0-9]+")),
                   fmt::arg("decimal_text",
                            format_if(format_match(cell.raw_text, ".*[.].*"),
                                      fmt::format("trim(TRAILING '.' FROM trim(TRAILING '0' FROM {}))", cell.raw_text),

@@ -68,7 +68,9 @@ class PortableSqlDialect final : public SqlDialect {
     std::string value;
     std::string is_invalid;
     std::string operand;
-    std::string tie_result;  // If not empty, decides where `value` equals `operand`.
+    // Only for a numeric operand that shares its float64 with other integers: the cell as an exact integer, or NULL.
+    std::string integer;
+    std::string is_float;  // With `integer`.
   };
 
   [[nodiscard]] Cell create_cell(std::string_view column) const;
@@ -90,6 +92,9 @@ class PortableSqlDialect final : public SqlDialect {
                                                      const SqlColumnAdders& columns) const;
   [[nodiscard]] FilterOperands build_text_operands(const FilterCondition& condition, const CellRules& rules,
                                                    const SqlColumnAdders& columns) const;
+
+  [[nodiscard]] std::string format_condition(const FilterCondition& condition, const CellRules& rules,
+                                             const SqlColumnAdders& columns) const;
 
   const SqlEngine engine_;
 };

@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
+from psycopg import sql
 from sql_engines import TABLE_NAME, QueryError, start_postgresql, start_spark
 from support.jobs import create_job, create_table, write_job
 from support.program import run_command
@@ -217,6 +218,61 @@ def test_filter_keeps_rows_of_apply(deployment, conditions):
     )
     deployment.train_policy(job, table)
     assert 0 < len(deployment.assert_decisions_equal(table)) < len(table) / 2
+
+
+@pytest.mark.parametrize(
+    ("operator", "value"),
+    [(">=", 17 * 10**17), ("<", 17 * 10**17), ("in", [3, *range(17 * 10**17, 17 * 10**17 + 999)])],
+    ids=["at least", "below", "long list"],
+)
+def test_filter_compares_round_large_integer(deployment, operator, value):
+    cells = [3, 16 * 10**17, 17 * 10**17, 17 * 10**17 + 600, 17 * 10**17 + 1100, None]
+    table = create_table(**draw_columns({"time": pa.array(cells)}))
+    deployment.train_policy(create_job(input={"filter": [{"column": "time", "op": operator, "value": value}]}), table)
+    assert 0 < len(deployment.assert_decisions_equal(table)) < len(table)
+    assert deployment.export_query().stdout.count("CASE") < 200  # Spark's planning time grows steeply with them.
+
+
+def test_filter_reads_constant_columns_of_view(deployment):
+    if deployment.engine.dialect != "postgresql":
+        pytest.skip("only PostgreSQL folds the casts of branches that no row takes")
+    conditions = [{"column": "is_eligible", "op": "==", "value": True}, {"column": "region", "op": "!=", "value": "b"}]
+    table = create_table(is_eligible=[True] * 1200, region=["a"] * 1200)
+    deployment.train_policy(create_job(input={"filter": conditions}), table)
+    deployment.engine.load_table(create_table())
+    connection = deployment.engine.connection
+    with connection.transaction(force_rollback=True):
+        view = sql.SQL("CREATE VIEW constants AS SELECT *, true AS is_eligible, 'a'::text AS region FROM {}")
+        connection.execute(view.format(sql.Identifier(TABLE_NAME)))
+        arguments = ["--sql", "--dialect=postgresql", "--table=constants", "--training-filter"]
+        query = run_command("export", deployment.policy_path, *arguments).stdout
+        assert len(deployment.engine.run_query(query, ["leaf"])) == 1200
+
+
+def test_changed_unit_fails_as_in_apply(deployment):
+    table = create_table()
+    deployment.train_policy(create_job(), table)
+    shifted_table = create_table(x=table["x"].to_numpy() + 3)
+    deployment.assert_both_fail(shifted_table, "severe drift: the stability index of the ")
+    deployment.assert_decisions_equal(shifted_table, "--allow-drift")
+
+
+def test_invalid_cell_fails_even_if_no_decision_needs_it(deployment):
+    table = create_table(x=[0, 0, 1, 1] * 300, y=["0", "1"] * 600, accepted=[0, 0, 0, 1] * 300)
+    job = {"label": {"column": "accepted"}, "features": ["x", "y"], "min_treatment_rows": 1}
+    deployment.train_policy(job | {"tree": {"min_leaf_rows": 1}}, table)
+    deployment.assert_both_fail(pa.table({"x": [0, 1], "y": ["oops", "1"]}), "is not a number", "--allow-drift")
+
+
+def test_decimal_zero_is_a_category_without_ansi_mode(deployment):
+    if deployment.engine.dialect != "spark":
+        pytest.skip("only Spark has this setting")
+    table = train_separating_policy(deployment, CATEGORIES["decimal"], True)
+    deployment.engine.session.conf.set("spark.sql.ansi.enabled", False)
+    try:
+        deployment.assert_decisions_equal(table)
+    finally:
+        deployment.engine.session.conf.unset("spark.sql.ansi.enabled")
 
 
 def test_inexpressible_filter_is_refused_until_its_type_is_declared(deployment):

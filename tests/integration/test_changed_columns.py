@@ -320,7 +320,10 @@ def test_sql_returns_every_row_of_a_source_that_can_be_read_only_once(saved_poli
 def test_sql_refuses_other_boolean_letters_from_the_same_row_count_as_apply(saved_policy):
     saved_policy.train_policy(["f"] * 500 + ["t", "u"] * 250, [0] * 500 + [1] * 500)
     saved_policy.write_batch(["N", "Y"] * 6 + ["N"])
-    assert saved_policy.apply_policy("--max-psi=100") == saved_policy.query_leaves() == [3] * 13
+    assert saved_policy.apply_policy("--max-psi=100") == [3] * 13
+    assert "the limit for 13 rows is 1.341" in saved_policy.apply_policy(exit_code=2)
+    with pytest.raises(duckdb.Error, match="the limit for 13 rows is 1.341"):
+        saved_policy.query_leaves()
     saved_policy.write_batch(["N", "Y"] * 7)
     assert "in none of the 14 rows" in saved_policy.apply_policy(exit_code=2)
     with pytest.raises(duckdb.Error, match="in none of the 14 rows"):

@@ -2,7 +2,7 @@
 
 import itertools
 import json
-from datetime import datetime
+from datetime import date, datetime
 from decimal import Decimal
 
 import deltalake
@@ -115,6 +115,12 @@ def test_reads_directory_with_plus_sign(batch, grade_policy, directory, columns,
     batch.assert_leaves([expected_leaf, 3])
 
 
+def test_filter_compares_infinite_text_of_earlier_policy_as_number(batch, threshold_policy):
+    batch.set_policy(threshold_policy, [{"column": "s", "op": ">", "text": "-inf"}])
+    batch.write_file("0.parquet", {"x": [1, 2, 1], "s": ["-1", "1", "-inf"]})
+    batch.assert_leaves([2, 3])
+
+
 def test_filter_reads_stored_space_instead_of_directory(batch, threshold_policy):
     batch.set_policy(threshold_policy, [{"column": "term", "op": "!=", "text": "36 months"}])
     batch.write_file("term=36+months/0.parquet", {"x": [1], "term": ["36 months"]})
@@ -132,6 +138,17 @@ def test_table_query_decides_values_of_view(batch, grade_policy, column, expecte
     query = run_command("export", batch.policy_path, "--sql", "--table=rows").stdout
     statement = f"CREATE VIEW rows AS SELECT id, {column} AS grade FROM '{link}/*/*.parquet'"
     assert query_leaves(query, statement) == expected_leaves
+
+
+@pytest.mark.xfail(strict=True, reason="a table that DuckDB has filled keeps no trace of the stored cell")
+def test_table_query_on_copy_of_encoded_partition_equals_apply_on_its_files(batch, grade_policy):
+    batch.set_policy(grade_policy)
+    batch.write_file("grade=A+/0.parquet", {"grade": ["A "]})
+    link = batch.directory / "link"
+    link.symlink_to(batch.data_directory)
+    query = run_command("export", batch.policy_path, "--sql", "--table=rows").stdout
+    leaves = query_leaves(query, f"CREATE TABLE rows AS FROM '{link}/*/*.parquet'")
+    assert leaves == [row["leaf"] for row in batch.apply_policy()]
 
 
 def test_refuses_column_that_contradicts_its_directory(batch):
@@ -213,6 +230,95 @@ def test_query_fails_for_added_file(batch, pattern, name):
     batch.write_file(name, {"x": [1]})
     with pytest.raises(duckdb.Error, match="was added after the export"):
         query_leaves(query)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "name"),
+    [
+        ("part-[^x].parquet", "part-2.parquet"),
+        ("part-[[:digit:]].parquet", "part-2.parquet"),
+        ("part-?.parquet", "part-ü.parquet"),
+        ("part-[!x].parquet", "part-ü.parquet"),
+        ("part-[1ü].parquet", "part-ü.parquet"),
+        ("part-[0-9].parquet", "part-[0-9].parquet"),
+        ("p*?-?*.parquet", "part-üü.parquet"),
+        ("", "_late.parquet"),
+        ("", "_started_1"),
+        ("", "_temporary/"),
+    ],
+)
+def test_query_fails_for_added_name_that_changes_listing(batch, pattern, name):
+    batch.write_file("part-1.parquet", {"x": [1]})
+    query = batch.export_query(path=f"{batch.data_directory}/{pattern}")
+    (batch.data_directory / ".part-1.parquet.crc").touch()
+    assert query_leaves(query, "SET default_order = 'desc'") == [2]
+    if name.endswith("/"):
+        (batch.data_directory / name).mkdir()
+    else:
+        batch.write_file(name, {"x": [1]})
+    with pytest.raises(duckdb.Error, match="was added after the export"):
+        query_leaves(query)
+
+
+def test_query_ignores_added_file_outside_range_of_pattern(batch):
+    batch.write_file("part-1.parquet", {"x": [1]})
+    query = batch.export_query(path=batch.data_directory / "part-[0-4].parquet")
+    batch.write_file("part-5.parquet", {"x": [2]})
+    assert query_leaves(query) == [2]
+
+
+@pytest.mark.parametrize(
+    ("text", "cells", "other_cell"),
+    [
+        ("A", ["A", " A"], "a"),
+        ("A", ["A"], None),
+        ("A+", ["A ", "A+"], "A"),
+        ("a.%20b", ["a. b"], "a.+b"),
+        ("__HIVE_DEFAULT_PARTITION__", [None, ""], "A"),
+        ("01", [1], 2),
+        ("0.1", pa.array([0.1], pa.float32()), 0.2),
+        ("True", [True], False),
+        ("2023-07-01", [date(2023, 7, 1)], date(2023, 7, 2)),
+        ("2023-07-01T10%3A00%3A00", [datetime(2023, 7, 1, 10)], datetime(2023, 7, 1, 11)),
+    ],
+)
+def test_query_fails_for_rewritten_file_that_contradicts_its_directory(
+    batch, threshold_policy, text, cells, other_cell
+):
+    cells = pa.array(cells)
+    is_number = pa.types.is_integer(cells.type) or pa.types.is_floating(cells.type) or cells.type == pa.bool_()
+    operand = {"number": "7"} if is_number else {"text": "2000-01-01"}
+    batch.set_policy(threshold_policy, [{"column": "p", "op": "!="} | operand])
+    batch.write_file(f"p={text}/0.parquet", {"x": [1] * len(cells), "p": cells})
+    query = batch.export_query()
+    assert query_leaves(query) == [row["leaf"] for row in batch.apply_policy()]
+    cells = pa.concat_arrays([cells, pa.array([other_cell], cells.type)])
+    batch.write_file(f"p={text}/0.parquet", {"x": [1] * len(cells), "p": cells})
+    assert "differs from the value" in batch.export_query(exit_code=2)
+    with pytest.raises(duckdb.Error, match="differs from the value of its partition directory"):
+        query_leaves(query, "SET default_collation = 'nocase'")
+
+
+@pytest.mark.parametrize(
+    ("data_type", "metadata"),
+    [
+        (pa.date32(), {"org.apache.spark.legacyDateTime": ""}),
+        (pa.date32(), {"writer.date.proleptic": "false"}),
+        (pa.timestamp("us", "UTC"), {"org.apache.spark.version": "2.4.8"}),
+        (pa.timestamp("us"), {"org.apache.spark.version": "3.0.1"}),  # Stored as INT96.
+    ],
+)
+def test_query_fails_for_file_rewritten_in_legacy_calendar(batch, threshold_policy, data_type, metadata):
+    batch.set_policy(threshold_policy, [{"column": "day", "op": "<", "text": "2000-01-01"}])
+    table = pa.table({"x": [1], "day": pa.array([date(1970, 1, 5)]).cast(data_type)})
+    options = {"use_deprecated_int96_timestamps": data_type == pa.timestamp("us")}
+    batch.write_file("0.parquet", table.replace_schema_metadata({"org.apache.spark.version": "3.5.0"}), **options)
+    query = batch.export_query()
+    assert query_leaves(query) == [2]
+    batch.write_file("0.parquet", table.replace_schema_metadata(metadata), **options)
+    with pytest.raises(duckdb.Error, match="has a legacy calendar"):
+        query_leaves(query)
+    batch.assert_leaves([2])
 
 
 def test_query_fails_for_deleted_file_and_for_rows_in_empty_file(batch):

@@ -12,6 +12,8 @@
 #include "cli/options/training_filter_options.h"
 #include "common/canonical_json.h"
 #include "common/hash.h"
+#include "jobs/apply/drift_check.h"
+#include "model/infinite_operands.h"
 #include "render/policy_sql.h"
 #include "scoring/policy/policy_check.h"
 #include "worker/job_store/job_record.h"
@@ -117,11 +119,15 @@ void export_sql(const ExportOptions& options) {
   if (options.training_filter.omits_filter) policy.settings.filter.clear();
   const Job job = create_apply_job(options, policy, job_input);
   policy.settings = add_job_types(policy.settings, job.settings);
+  convert_infinite_bounds(policy.settings);  // As in `job`. A policy of an earlier release has them as text.
+  std::vector<DecisionDistribution> distributions;
+  if (!options.allows_drift) distributions = list_training_distributions(policy, PolicyRouter(policy));
   write_output(options.output_path, fmt::format("-- The decisions of the exactsplit policy {}\n{}{}", digest,
                                                 reads_files && job_input.is_null() ? kTableComment : "",
                                                 render_policy_sql(policy, create_sql_input(options, policy, job),
                                                                   {.checks_spellings = !options.has_distinct_spellings,
-                                                                   .checks_matches = !options.allows_drift},
+                                                                   .checks_matches = !options.allows_drift,
+                                                                   .training_distributions = distributions},
                                                                   dialect)));
 }
 
@@ -172,7 +178,7 @@ void add_export_command(CommandLine parent) {
   command.add_repeated_option("--type", options->input.types, "With --sql: COLUMN=TYPE, as for apply. Repeatable");
   command.add_flag("--distinct-spellings", options->has_distinct_spellings,
                    "With --sql: accept values that differ from a category only in spelling");
-  command.add_flag("--allow-drift", options->allows_drift, "With --sql: accept a table in which no row has a category");
+  command.add_flag("--allow-drift", options->allows_drift, "With --sql: accept rows that differ grossly from training");
   options->training_filter.add_options(command);
   command.add_option("--output", options->output_path, "Write to this file instead of standard output");
   options->cluster.add_connection_options(command);

@@ -68,6 +68,12 @@ class ProbeSink final : public ColumnSink {
   std::string text_;
 };
 
+TemporalKind get_temporal_kind(const parquet::ColumnDescriptor& column) {
+  if (column.physical_type() == parquet::Type::INT96) return TemporalKind::kInt96;
+  if (column.logical_type()->is_timestamp()) return TemporalKind::kTimestamp;
+  return column.logical_type()->is_date() ? TemporalKind::kDate : TemporalKind::kNone;
+}
+
 struct InspectedFile {
   ScanLayout layout;
   ScannedFile file;
@@ -93,6 +99,10 @@ class FileProbe {
     }
     for (const PartitionColumn& partition : partitions) {
       check_name(partition.name);
+      if (result_.layout.fields.contains(partition.name) && is_valid_utf8(partition.text)) {
+        result_.file.stored_partitions.push_back(
+            {partition.name, partition.text, parse_number(partition.text), parse_timestamp(partition.text)});
+      }
       if (std::ranges::count(partitions, partition.name, &PartitionColumn::name) == 1) add_directory_column(partition);
     }
     return std::move(result_);
@@ -124,13 +134,13 @@ class FileProbe {
         quote_text(result_.file.path), quote_text(name));
   }
 
-  [[nodiscard]] std::optional<int64_t> find_calendar_start(const parquet::ColumnDescriptor& column) const {
+  [[nodiscard]] std::optional<int64_t> find_calendar_start(TemporalKind kind) const {
     constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
     constexpr int64_t kGregorianStart = -141'427 * kMicrosecondsPerDay;
     constexpr int64_t kYear1900 = -25'567 * kMicrosecondsPerDay;
-    if (calendar_.has_dates && column.logical_type()->is_date()) return kGregorianStart;
-    const bool is_legacy = (calendar_.has_timestamps && column.logical_type()->is_timestamp()) ||
-                           (calendar_.has_int96 && column.physical_type() == parquet::Type::INT96);
+    if (calendar_.has_dates && kind == TemporalKind::kDate) return kGregorianStart;
+    const bool is_legacy = (calendar_.has_timestamps && kind == TemporalKind::kTimestamp) ||
+                           (calendar_.has_int96 && kind == TemporalKind::kInt96);
     return is_legacy ? std::optional(kYear1900) : std::nullopt;
   }
 
@@ -167,9 +177,9 @@ class FileProbe {
     const auto* timestamp = dynamic_cast<const parquet::TimestampLogicalType*>(&type);
     const bool has_zoned_nanoseconds = timestamp != nullptr && timestamp->is_adjusted_to_utc() &&
                                        timestamp->time_unit() == parquet::LogicalType::TimeUnit::NANOS;
-    result_.layout.fields[name] = {parquet::TypeToString(column.physical_type()), type.ToString(),
-                                   has_zoned_nanoseconds || column.physical_type() == parquet::Type::INT96,
-                                   find_calendar_start(column)};
+    const TemporalKind kind = get_temporal_kind(column);
+    result_.layout.fields[name] = {parquet::TypeToString(column.physical_type()), type.ToString(), kind,
+                                   has_zoned_nanoseconds || kind == TemporalKind::kInt96, find_calendar_start(kind)};
   }
 
   void add_directory_column(const PartitionColumn& partition) {

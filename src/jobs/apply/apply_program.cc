@@ -136,10 +136,7 @@ class ApplyProgram final : public StagedProgram {
     parameters_.limits.check_summary(summary);
     if (!parameters_.allows_drift) {
       check_category_matches(parameters_.policy, counts, category_match_counts_);
-      if (!parameters_.limits.max_psi) {
-        check_severe_drift(parameters_.policy, router_, counts);
-        if (parameters_.policy.allocation) check_threshold_drift(parameters_.policy, allocation_counts);
-      }
+      if (!parameters_.limits.max_psi) check_severe_drift(parameters_.policy, router_, counts, allocation_counts);
     }
     return summary.dump() + "\n";
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <set>
@@ -17,7 +16,6 @@
 namespace exactsplit {
 namespace {
 
-constexpr double kMinSeverePsi = 0.25;  // The customary limit in credit scoring.
 constexpr std::string_view kOverride =
     "If the difference is intended, pass --allow-drift (API: allow_drift) and a new output directory";
 
@@ -55,13 +53,6 @@ std::vector<double> count_node_rows(const Policy& policy, const DecisionCounts& 
   return row_counts;
 }
 
-// The rows of each leaf of a stratum, or its selected and other rows.
-struct StratumCounts {
-  std::vector<double> batch;
-  std::vector<double> training;
-};
-using CountsByStratum = std::map<std::optional<std::string>, StratumCounts>;
-
 double sum_counts(std::span<const double> counts) { return std::accumulate(counts.begin(), counts.end(), 0.0); }
 
 void add_selection(std::array<uint64_t, 2> row_counts, std::vector<double>& sums) {
@@ -75,24 +66,48 @@ void add_selection(const DecisionCounts& counts, size_t rule_index, std::vector<
   add_selection({selected_count, count_rows(counts.scopes[rule_index]) - selected_count}, sums);
 }
 
+std::vector<DecisionDistribution> list_distributions(const Policy& policy, const PolicyRouter& router,
+                                                     const DecisionCounts& counts,
+                                                     const AllocationCounts& allocation_counts) {
+  std::vector<DecisionDistribution> distributions(1);
+  for (size_t index = 0; index < policy.nodes.size(); ++index) {
+    const PolicyNode& node = policy.nodes[index];
+    if (!node.split) distributions.back()[node.stratum].push_back(count_rows(counts.leaves[index]));
+  }
+  for (size_t cutoff_index = 0; cutoff_index < policy.settings.cutoffs.size(); ++cutoff_index) {
+    DecisionDistribution& selections = distributions.emplace_back();
+    const Range rule_indices = router.get_rule_indices(cutoff_index);
+    for (size_t index = rule_indices.begin; index < rule_indices.end; ++index)
+      add_selection(counts, index, selections[policy.cutoffs[index].stratum]);
+  }
+  DecisionDistribution selections;
+  for (size_t index = 0; index < allocation_counts.size(); ++index) {
+    if (policy.allocation->leaves[index].threshold)
+      add_selection(allocation_counts[index], selections[policy.nodes[index].stratum]);
+  }
+  if (!selections.empty()) distributions.push_back(std::move(selections));
+  return distributions;
+}
+
 // Compares the batch with the training rows, whose strata are weighted as in the batch. `entry` has the members that
 // name the distribution in "stability".
-void check_distribution(const CountsByStratum& strata, nlohmann::json entry) {
+void check_distribution(const DecisionDistribution& batch, const DecisionDistribution& training, nlohmann::json entry) {
   const bool is_selection = !entry.at("cutoff").is_null() || entry.contains("score");
   std::vector<double> row_counts;
   std::vector<double> expected_counts;
   double squared_weight_sum = 0;
-  for (const auto& [name, stratum] : strata) {
-    const double training_row_count = sum_counts(stratum.training);
-    const double weight = sum_counts(stratum.batch) / std::max(training_row_count, 1.0);
+  for (const auto& [stratum, batch_counts] : batch) {
+    const std::vector<double>& training_counts = training.at(stratum);
+    const double training_row_count = sum_counts(training_counts);
+    const double weight = sum_counts(batch_counts) / std::max(training_row_count, 1.0);
     if (weight == 0) continue;
     squared_weight_sum += weight * weight * training_row_count;
     const size_t offset = is_selection ? 0 : row_counts.size();
-    row_counts.resize(offset + stratum.batch.size());
+    row_counts.resize(offset + batch_counts.size());
     expected_counts.resize(row_counts.size());
-    for (size_t index = 0; index < stratum.batch.size(); ++index) {
-      row_counts[offset + index] += stratum.batch[index];
-      expected_counts[offset + index] += weight * stratum.training[index];
+    for (size_t index = 0; index < batch_counts.size(); ++index) {
+      row_counts[offset + index] += batch_counts[index];
+      expected_counts[offset + index] += weight * training_counts[index];
     }
   }
   if (row_counts.empty()) return;
@@ -143,40 +158,25 @@ void check_category_matches(const Policy& policy, const DecisionCounts& counts,
   }
 }
 
-void check_severe_drift(const Policy& policy, const PolicyRouter& router, const DecisionCounts& counts) {
-  if (count_rows(counts.total) == 0) return;
-  const DecisionCounts training_counts = get_training_counts(policy, router);
-  CountsByStratum leaves;
-  for (size_t index = 0; index < policy.nodes.size(); ++index) {
-    if (policy.nodes[index].split) continue;
-    StratumCounts& stratum = leaves[policy.nodes[index].stratum];
-    stratum.batch.push_back(count_rows(counts.leaves[index]));
-    stratum.training.push_back(count_rows(training_counts.leaves[index]));
-  }
-  check_distribution(leaves, {{"cutoff", nullptr}});
-  for (size_t cutoff_index = 0; cutoff_index < policy.settings.cutoffs.size(); ++cutoff_index) {
-    CountsByStratum selections;
-    const Range rule_indices = router.get_rule_indices(cutoff_index);
-    for (size_t index = rule_indices.begin; index < rule_indices.end; ++index) {
-      StratumCounts& stratum = selections[policy.cutoffs[index].stratum];
-      add_selection(counts, index, stratum.batch);
-      add_selection(training_counts, index, stratum.training);
-    }
-    check_distribution(selections, {{"cutoff", policy.settings.cutoffs[cutoff_index].name}});
-  }
+std::vector<DecisionDistribution> list_training_distributions(const Policy& policy, const PolicyRouter& router) {
+  return list_distributions(policy, router, get_training_counts(policy, router),
+                            policy.allocation ? get_training_allocation_counts(policy) : AllocationCounts());
 }
 
-void check_threshold_drift(const Policy& policy, const AllocationCounts& counts) {
-  const AllocationCounts training_counts = get_training_allocation_counts(policy);
-  CountsByStratum selections;
-  for (size_t index = 0; index < counts.size(); ++index) {
-    if (!policy.allocation->leaves[index].threshold) continue;
-    StratumCounts& stratum = selections[policy.nodes[index].stratum];
-    add_selection(counts[index], stratum.batch);
-    add_selection(training_counts[index], stratum.training);
+void check_severe_drift(const Policy& policy, const PolicyRouter& router, const DecisionCounts& counts,
+                        const AllocationCounts& allocation_counts) {
+  if (count_rows(counts.total) == 0) return;
+  const std::vector<DecisionDistribution> batch = list_distributions(policy, router, counts, allocation_counts);
+  const std::vector<DecisionDistribution> training = list_training_distributions(policy, router);
+  for (size_t index = 0; index < batch.size(); ++index) {
+    nlohmann::json entry = {{"cutoff", nullptr}};
+    if (index > policy.settings.cutoffs.size()) {
+      entry["score"] = policy.settings.constraints->score.value();
+    } else if (index > 0) {
+      entry["cutoff"] = policy.settings.cutoffs[index - 1].name;
+    }
+    check_distribution(batch[index], training[index], std::move(entry));
   }
-  if (selections.empty()) return;
-  check_distribution(selections, {{"cutoff", nullptr}, {"score", policy.settings.constraints->score.value()}});
 }
 
 }  // namespace exactsplit

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "model/constraint_settings.h"
+#include "render/sql_drift_check.h"
 #include "scoring/policy/training_rows.h"
 
 namespace exactsplit {
@@ -12,7 +13,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr double kPseudocount = 0.5;  // Keeps the logarithm of an empty category finite.
 constexpr double kPsiScale = 1e6;
 constexpr double kMinDriftPsi = 0.1;
 
@@ -67,14 +67,14 @@ ClassCounts sum_leaves_with_threshold(const Policy& policy, const AllocationCoun
 }  // namespace
 
 double compute_psi(std::span<const double> row_counts, std::span<const double> training_row_counts) {
-  const double added_count = static_cast<double>(row_counts.size()) * kPseudocount;
+  const double added_count = static_cast<double>(row_counts.size()) * kPsiPseudocount;
   const double total = std::accumulate(row_counts.begin(), row_counts.end(), 0.0) + added_count;
   const double training_total =
       std::accumulate(training_row_counts.begin(), training_row_counts.end(), 0.0) + added_count;
   double psi = 0;
   for (size_t index = 0; index < row_counts.size(); ++index) {
-    const double share = (row_counts[index] + kPseudocount) / total;
-    const double training_share = (training_row_counts[index] + kPseudocount) / training_total;
+    const double share = (row_counts[index] + kPsiPseudocount) / total;
+    const double training_share = (training_row_counts[index] + kPsiPseudocount) / training_total;
     psi += (share - training_share) * std::log(share / training_share);
   }
   return psi;

@@ -188,9 +188,12 @@ SpellingVariants parse_spelling_variants(const JsonField& parameters) {
 }
 
 PolicyRouter::PolicyRouter(const Policy& policy, SpellingVariants spelling_variants, Store& store)
-    : policy_(policy),
-      spelling_variants_(spelling_variants),
-      interval_matcher_(std::make_shared<IntervalMatcher>(policy, store)) {
+    : PolicyRouter(policy) {
+  spelling_variants_ = spelling_variants;
+  interval_matcher_ = std::make_shared<IntervalMatcher>(policy, store);
+}
+
+PolicyRouter::PolicyRouter(const Policy& policy) : policy_(policy), spelling_variants_(SpellingVariants::kRefuse) {
   for (uint32_t index = 0; index < policy.nodes.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];
     root_indices_.push_back(node.id == 1 ? index : root_indices_.back());

@@ -35,6 +35,8 @@ class PolicyRouter {
  public:
   // `policy` comes from parse_policy. It and `store` must outlive the router.
   PolicyRouter(const Policy& policy, SpellingVariants spelling_variants, Store& store);
+  // Such a router gives only the indices of nodes and rules, and must read no rows.
+  explicit PolicyRouter(const Policy& policy);
 
   // Returns the node index of the root of each of `rows`, or 0 if it is filtered. Throws kRefused for a stratum that
   // the policy lacks. Requires treatment.strata.
