@@ -97,13 +97,13 @@ def test_partition_key_is_copied_as_spelled(cluster, tmp_path, values):
     assert sorted(pyarrow.parquet.read_table(tmp_path / "decisions")["contract"].to_pylist()) == sorted(values * 600)
 
 
-def draft_version_job(cluster, directory, versions):
+def draft_version_job(cluster, directory, versions, *options):
     table = create_table(version=versions * (1200 // len(versions))).select(["version", "offer"])
     labels = [
         int(row == {"version": "1.1", "offer": "a"} or index % 7 == 0) for index, row in enumerate(table.to_pylist())
     ]
     pyarrow.csv.write_csv(table.append_column("accepted", pa.array(labels)), directory / "rows.csv")
-    roles = ["--label=accepted", "--treatment=offer", "--control=control", "--categorical=version"]
+    roles = ["--label=accepted", "--treatment=offer", "--control=control", "--categorical=version", *options]
     run_command("init", directory / "rows.csv", *roles, "--output", directory / "job.json", *cluster.arguments)
     return directory / "job.json"
 
@@ -124,6 +124,25 @@ def test_draft_declares_text_so_that_a_batch_of_floats_is_refused(cluster, tmp_p
 @pytest.mark.parametrize("versions", [["1.1", "1.3", "NA"], ["1", "2", "other"]])
 def test_draft_declares_no_text_without_both_a_fraction_and_a_text(cluster, tmp_path, versions):
     assert "types" not in json.loads(draft_version_job(cluster, tmp_path, versions).read_text())
+
+
+@pytest.mark.parametrize("versions", [["1.1", "2", "2.0", "other"], ["1.1", "True", "true", "other"]])
+def test_draft_declares_no_text_that_would_split_a_category(cluster, tmp_path, versions):
+    assert "types" not in json.loads(draft_version_job(cluster, tmp_path, versions).read_text())
+
+
+def test_draft_declares_no_text_that_would_change_the_order_of_a_filter(cluster, tmp_path):
+    versions = ["1.1", "(1, 2]", "(2, 10]", "(10, 20]"]
+    job_path = draft_version_job(cluster, tmp_path, versions, '--filter=version >= "(2, 10]"')
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 900
+
+
+def test_draft_declares_no_text_for_column_that_a_file_stores_as_numbers(cluster, tmp_path):
+    pyarrow.parquet.write_table(
+        create_table(version=[1.1, 2] * 600).select(["version", "offer", "accepted"]), tmp_path / "numbers.parquet"
+    )
+    job_path = draft_version_job(cluster, tmp_path, ["1.1", "2", "other"], "--input", tmp_path / "numbers.parquet")
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 2400
 
 
 @pytest.mark.xfail(strict=True, reason="These files equal those of a rate, for which the float 1.1 is the category 1.1")

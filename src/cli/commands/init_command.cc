@@ -273,12 +273,11 @@ Draft draft_from_data(const InitOptions& options) {
   nlohmann::json resolved_job = draft;
   resolved_job["input"] = job.at("input");
   if (!roles.empty() || !constraints.is_null()) std::ignore = parse_job(resolved_job);
-  CategoryFindings findings = check_categories(client, resolved_job, !options.has_distinct_spellings);
+  const CategoryFindings findings = check_categories(client, resolved_job, !options.has_distinct_spellings);
   if (!findings.text_columns.empty()) {
     fmt::println(stderr, "declared as text, because they hold both fractions and other text: {}",
                  findings.text_columns);
-    for (const std::string& name : findings.text_columns) draft["types"][name] = resolved_job["types"][name] = "text";
-    findings = check_categories(client, resolved_job, !options.has_distinct_spellings);
+    for (const std::string& name : findings.text_columns) draft["types"][name] = "text";
   }
   for (const auto& [column_name, tokens] : findings.null_tokens) {
     fmt::println(stderr, "column {:?}: {} will be missing; if these are categories, pass --distinct-spellings",

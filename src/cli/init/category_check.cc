@@ -24,6 +24,32 @@ bool has_fraction_and_text(std::span<const std::string> categories) {
          !std::ranges::all_of(categories, [](const std::string& text) { return parse_number(text).has_value(); });
 }
 
+Manifest freeze_features(ClusterClient& client, const nlohmann::json& job) {
+  const nlohmann::json status = run_job(client, {.kind = "freeze", .job = job});
+  return decode_manifest(fetch_encoded_manifest(client, status.at("details").at("manifest")));
+}
+
+// Returns whether the type text leaves the rows of `job` and the categories of its undeclared `column` as they are.
+// That type compares by bytes, tells 2 from 2.0, and refuses a stored number.
+bool is_unchanged_as_text(ClusterClient& client, nlohmann::json job, const Settings& settings,
+                          const ManifestColumn& column) {
+  const auto depends_on_type = [&](const FilterCondition& condition) {
+    const bool is_equality = condition.comparison == Comparison::kEqual ||
+                             condition.comparison == Comparison::kNotEqual || condition.comparison == Comparison::kIn;
+    return condition.column == column.name && (condition.is_numeric || !is_equality);
+  };
+  if (std::ranges::any_of(settings.filter, depends_on_type)) return false;
+  job["types"][column.name] = "text";
+  try {
+    const Manifest manifest = freeze_features(client, job);
+    return std::ranges::find(manifest.columns, column.name, &ManifestColumn::name)->categories.size() ==
+           column.categories.size();
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kRefused || error.get_cause() == ErrorCause::kMemoryLimit) throw;
+    return false;
+  }
+}
+
 }  // namespace
 
 void check_distinct_spellings(std::span<const std::string> values, std::string_view column_description,
@@ -46,18 +72,14 @@ CategoryFindings check_categories(ClusterClient& client, nlohmann::json job, boo
   if (job.contains(strata)) job["categorical"].push_back(job.at(strata));
   if (!job.contains("categorical")) return {};
   job["features"] = job.at("categorical");
-  const nlohmann::json status = run_job(client, {.kind = "freeze", .job = job});
+  const Manifest manifest = freeze_features(client, job);
   const Settings settings = parse_job(job).settings;
-  const Manifest manifest = decode_manifest(fetch_encoded_manifest(client, status.at("details").at("manifest")));
   CategoryFindings findings;
   for (ManifestColumn column : manifest.columns) {
     const TypeKind type = settings.get_type(column.name).kind;
     if (type == TypeKind::kUndeclared) {
       check_unambiguous_categories(column.name, column.categories);
-      const auto compares_numbers = [&](const FilterCondition& condition) {
-        return condition.column == column.name && condition.is_numeric;
-      };
-      if (has_fraction_and_text(column.categories) && std::ranges::none_of(settings.filter, compares_numbers))
+      if (has_fraction_and_text(column.categories) && is_unchanged_as_text(client, job, settings, column))
         findings.text_columns.push_back(column.name);
     }
     if (!checks_spellings) continue;

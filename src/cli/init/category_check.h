@@ -18,7 +18,8 @@ struct CategoryFindings {
   // By column. `evaluate` and `apply` would stop at these, unless missing_values lists them.
   std::map<std::string, std::vector<std::string>> null_tokens;
   // The undeclared columns with both a fraction such as 1.1 and a text such as 1.2.1. A batch without such a text may
-  // be stored as floats, in which 1.10 is 1.1, and only the type text refuses that.
+  // be stored as floats, in which 1.10 is 1.1, and only the type text refuses that. Omits those whose rows or
+  // categories the type would change.
   std::vector<std::string> text_columns;
 };
 
