@@ -17,7 +17,7 @@ from .jobs import URI_PATTERN, JobArgument, PathArgument
 
 DESCRIPTOR_PREFIXES = ("/dev/std", "/dev/fd/", "/proc/self/fd/")
 DATA_NAME_PATTERN = re.compile(
-    r".+\.(parquet|csv|tsv)(\.(gz|bz2|zst|lz4|br|gzip|zstd|lzo|brotli|snappy|deflate|xz|zip))?", re.IGNORECASE
+    r".+\.(parquet|csv|tsv|gz|bz2|zst|lz4|br|gzip|zstd|lzo|brotli|snappy|deflate|xz|zip)", re.IGNORECASE
 )
 LOCAL_SCHEME = "local://"
 MAX_JOB_BYTES = 16 << 20
@@ -231,7 +231,7 @@ def _find_protected_type(path: Path) -> str | None:
             return "a credentials file"
         case _, {"input": {"paths": _}}:
             return "a job file"
-    if content.startswith(b"{"):  # No reader accepts JSON, under any name.
+    if re.match(rb'\{\s*["}]', content):  # No reader accepts JSON, under any name.
         return None
     is_delimited = any(delimiter in first_line and delimiter in text for delimiter in b",;|\t" for text in remainder)
     is_data = DATA_NAME_PATTERN.fullmatch(path.name) or content.startswith(b"PAR1") or is_delimited

@@ -41,6 +41,9 @@ def directory(tmp_path_factory):
     pyarrow.parquet.write_table(create_table(), other / "parquet")
     pyarrow.csv.write_csv(create_table(), other / "text.dat")
     (other / "rows.CSV.gz").write_bytes(gzip.compress(b"x\n1\n"))
+    (other / "part-0.gz").write_bytes(gzip.compress(b"x\n1\n", mtime=0))
+    (other / "braces.csv").write_text("{id},x\n1,2\n")
+    (other / "title.txt").write_text("Offers\nid,x\n1,2\n")
     return directory
 
 
@@ -69,6 +72,9 @@ def run_in_directory(directory):
         ("parquet", "it is a data file"),
         ("text.dat", "it is a data file"),
         ("rows.CSV.gz", "it is a data file"),
+        ("part-0.gz", "it is a data file"),
+        ("braces.csv", "it is a data file"),
+        pytest.param("title.txt", "it is a data file", marks=pytest.mark.xfail(strict=True, reason="It has a title")),
         ("delta/_policy.json", "inside a Delta or Iceberg table"),
         ("link/policy.json", "inside a Delta or Iceberg table"),
         ("iceberg/metadata/v1.metadata.json", "inside a Delta or Iceberg table"),

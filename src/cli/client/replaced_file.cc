@@ -6,7 +6,9 @@
 #include <optional>
 
 #include "input/listing/skipped_files.h"
+#include "input/paths/compression_extensions.h"
 #include "model/job.h"
+#include "model/text.h"
 #include "store/object_format.h"
 
 namespace exactsplit {
@@ -28,6 +30,16 @@ bool has_json_value(ByteView text, const char* pointer) {
   return document.contains(nlohmann::json::json_pointer(pointer));
 }
 
+// A header such as {id},x also begins with a brace.
+bool begins_with_json_object(ByteView prefix) {
+  return prefix.starts_with('{') && prefix.find_first_not_of(" \t\r\n", 1) == prefix.find_first_of("\"}");
+}
+
+// Readers decompress a file such as rows.txt.gz or part-0.gz, and no command compresses its output.
+bool has_compression_extension(const fs::path& path) {
+  return find_compression_extension(convert_to_lower_case(path.extension().native())) != nullptr;
+}
+
 // Returns whether the first line and the remaining text have the same delimiter, as a header and its rows do.
 bool is_delimited_text(ByteView prefix) {
   const size_t line_size = prefix.find_first_of("\r\n");
@@ -44,8 +56,9 @@ std::optional<std::string_view> find_protected_type(const fs::path& path) {
   if (prefix.starts_with(kObjectMagic)) return "an object of a store";
   if (has_json_value(prefix.substr(0, prefix.find('\n')), "/token")) return "a credentials file";
   if (size <= kMaxJobBytes && has_json_value(read_prefix(path, size), "/input/paths")) return "a job file";
-  if (prefix.starts_with('{')) return std::nullopt;  // No reader accepts JSON, under any name.
-  if (has_data_extension(fs::weakly_canonical(path, error).native()) || prefix.starts_with("PAR1") ||
+  if (begins_with_json_object(prefix)) return std::nullopt;  // No reader accepts JSON, under any name.
+  const fs::path target = fs::weakly_canonical(path, error);
+  if (has_data_extension(target.native()) || has_compression_extension(target) || prefix.starts_with("PAR1") ||
       is_delimited_text(prefix)) {
     return "a data file";
   }
