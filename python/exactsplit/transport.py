@@ -36,7 +36,10 @@ class Transport:
         self.add_addresses(addresses)
         self._named_addresses = set(self._addresses)
         self._confirmed_job_ids: set[str] = set()
-        self._store_copy = ""  # Of a named worker. Discovered workers accept a POST request only for that copy.
+        # The named workers, and those that have reported their store_copy. The value changes when the store registers
+        # other credentials, so it is read again from these. Other workers accept a POST request only for that copy.
+        self._verified_addresses = set(self._addresses)
+        self._store_copy = ""
         if not self._addresses:
             raise RefusedError("invalid cluster: expected at least one HOST:PORT")
 
@@ -45,8 +48,10 @@ class Transport:
 
     def discover_workers(self) -> list[str]:
         response = self.request_json("/v1/workers?with_store_copy=1")
-        if self._addresses[0] in self._named_addresses:
-            self._store_copy = response.get("store_copy", "")
+        store_copy = response.get("store_copy", "")
+        if self._addresses[0] in self._verified_addresses or (store_copy and store_copy == self._store_copy):
+            self._verified_addresses.add(self._addresses[0])
+            self._store_copy = store_copy
         addresses = [worker["address"] for worker in response["workers"]]
         self.add_addresses(addresses)
         return addresses
@@ -121,7 +126,7 @@ class Transport:
     def _send_request(self, path: str, body: Any, timeout: float) -> bytes:
         headers = {"Authorization": f"Bearer {self._credentials.token}", "Content-Type": "application/json"}
         method = "GET" if body is None else "POST"
-        if body is not None and self._addresses[0] not in self._named_addresses:
+        if body is not None and self._addresses[0] not in self._verified_addresses:
             path += f"{'&' if '?' in path else '?'}store_copy={self._store_copy}"
         content = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         with contextlib.closing(self._create_connection(timeout)) as connection:

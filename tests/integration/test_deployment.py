@@ -249,6 +249,26 @@ def test_command_of_copied_store_submits_nothing_to_workers_of_original(deployme
     assert not list(original_store.glob("records/*"))
 
 
+UNVERIFIED_XFAIL = pytest.mark.xfail(
+    strict=True, raises=exactsplit.UnavailableError, reason="no live worker has reported the earlier store_copy"
+)
+
+
+@pytest.mark.parametrize("has_failed_over", [True, pytest.param(False, marks=UNVERIFIED_XFAIL)])
+def test_client_submits_after_the_store_registers_other_credentials(deployment, tmp_path, has_failed_over):
+    worker, other_worker = deployment.start_worker(), deployment.start_worker()
+    timeout = 60 if has_failed_over else 3
+    client = exactsplit.Client(worker.address, credentials=deployment.credentials_path, timeout=timeout)
+    wait_until(lambda: other_worker.address in client.discover_workers())
+    worker.process.kill()
+    worker.process.wait()
+    job = deployment.generate_job()
+    if has_failed_over:
+        client.submit_job(job)
+    deployment.read_output("cluster", "credentials", "--store", deployment.store, "--output", tmp_path / "other")
+    assert other_worker.wait_for_outcome(f"/v1/jobs/{client.submit_job(job)}")["state"] == "succeeded"
+
+
 def test_submission_fails_over_to_discovered_worker_of_same_store(deployment):
     worker, other_worker = deployment.start_worker(), deployment.start_worker()
     client = exactsplit.Client(worker.address, credentials=deployment.credentials_path)
