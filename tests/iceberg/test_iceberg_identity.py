@@ -1,6 +1,7 @@
 """A job on an Iceberg table reads one proven snapshot, however it names the table or its files."""
 
 import json
+import os
 import re
 import shutil
 import time
@@ -10,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.fs
 import pyarrow.parquet
 import pytest
 from delta_logs import TYPE_NAMES, DeltaLog, create_metadata, create_protocol
@@ -17,6 +19,8 @@ from deployment import Deployment
 from exactsplit import list_iceberg_files
 from iceberg_writer import IcebergWriter, create_offers, create_writer
 from pyiceberg.types import DecimalType, LongType
+from s3_fault_proxy import run_fault_proxy
+from s3_servers import BUCKET
 from support.jobs import create_job, write_job
 from support.program import read_line, run_command
 from support.table_histories import create_feature_job, export_bundle, write_table_job
@@ -80,6 +84,56 @@ def test_commit_after_the_listing_does_not_count(tmp_path, writes_hint):
         for query, row_count in [(f"?listing={token}", 600), ("", 1200)]:
             job_id = worker.request_document(f"/v1/jobs{query}", submission)["id"]
             assert json.loads(worker.wait_for_result(f"/v1/jobs/{job_id}"))["row_count"] == row_count
+
+
+def rename_history(writer, names):
+    """Gives the metadata files the stems `names`, in their order, and returns their directory."""
+    paths = sorted(Path(writer.uri).glob("metadata/*.metadata.json"))
+    new_names = {path.name: f"{name}.metadata.json" for path, name in zip(paths, names, strict=True)}
+    for path in paths:
+        text = re.sub("|".join(new_names), lambda match: new_names[match[0]], path.read_text())
+        path.unlink()
+        path.with_name(new_names[path.name]).write_text(text)
+    return paths[0].parent
+
+
+@pytest.mark.parametrize("scheme", ["plain", "s3"])
+def test_hint_selects_the_current_file_whatever_the_order_of_names(tmp_path, scheme):
+    histories = {
+        "left_hadoop": (["v1", "v2", "00000-a"], "00000-a.metadata.json"),
+        "joined_hadoop": (["00006-a", "00007-b", "v1"], "1\n"),
+        "equal_numbers": (["00000-b", "00000-c", "00000-a"], "00000-a"),
+        "no_numbers": (["3f-a", "9e-a", "c1-a"], "s3://lake/metadata/c1-a.metadata.json"),
+        "created_again": (["00000-a", "00001-b", "00002-c"], "00002-c"),
+    }
+    with run_fault_proxy(tmp_path) as proxy, Deployment(tmp_path, variables=proxy.variables) as deployment:
+        worker = deployment.start_worker()
+        for name, (stems, hint) in histories.items():
+            writer = create_writer(tmp_path, ROWS[:600], uri=str(tmp_path / name), writes_hint=False)
+            writer.append_rows(ROWS[600:])
+            directory = rename_history(writer, stems)
+            if name == "created_again":
+                dropped_path = shutil.copy(directory / "00000-a.metadata.json", directory / "00009-z.metadata.json")
+                os.utime(dropped_path, (0, 0))
+            (directory / "version-hint.text").write_text(hint)
+            time.sleep(0.02)  # Workers compare only files that are a clock tick older than the listing.
+            uri = writer.uri if scheme == "plain" else f"s3://{BUCKET}/{name}"
+            if scheme == "s3":
+                pyarrow.fs.copy_files(writer.uri, f"{BUCKET}/{name}", destination_filesystem=proxy.file_system)
+            assert json.loads(worker.run_job(create_job(input={"paths": [uri]})))["row_count"] == 1200, name
+
+
+def test_listing_without_hint_does_not_select_an_ancestor(tmp_path):
+    writer = create_writer(tmp_path, ROWS[:600], writes_hint=False)
+    writer.append_rows(ROWS[600:])
+    directory = rename_history(writer, ["00000-b", "00000-c", "00000-a"])
+    job_path = write_table_job(tmp_path, create_job(), writer.uri)
+    token = read_line("listing", job_path)
+    (directory / "version-hint.text").write_text("00000-a")
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        job_id = worker.request_document(f"/v1/jobs?listing={token}", {"job": json.loads(job_path.read_text())})["id"]
+        assert "current metadata file could be" in worker.wait_for_outcome(f"/v1/jobs/{job_id}")["error"]
 
 
 @pytest.mark.parametrize("moved_key", ["write.metadata.path", "write.data.path"])

@@ -7,6 +7,7 @@
 #include "input/cells/value_text.h"
 #include "input/inspection/table_resolution.h"
 #include "input/paths/file_uri.h"
+#include "input/tables/last_commit.h"
 #include "input/tables/table_root.h"
 #include "input/tables/table_storage.h"
 #include "model/reader_rules.h"
@@ -89,11 +90,19 @@ bool may_select_current_s3_table(const JobInput& input) {
 }
 
 std::optional<TableCommit> fetch_last_commit(const InputStorage& storage, const std::string& uri, TableFormat format) {
-  TableCommit commit;
-  for (const DirectoryEntry& entry : list_table_directory(storage, get_commit_directory(uri, format))) {
-    if (is_later_commit(entry.name, commit.name)) commit = {entry.name, entry.modification_time_ms};
+  const std::string directory = get_commit_directory(uri, format);
+  std::vector<DirectoryEntry> entries = list_table_directory(storage, directory);
+  std::string hint;
+  // An access policy may deny the request for an absent object.
+  if (std::ranges::count(entries, kVersionHintName, &DirectoryEntry::name) > 0) {
+    hint = read_table_file(storage, resolve_table_uri(directory, kVersionHintName)).value_or("");
+    entries = list_table_directory(storage, directory);  // The hint may name a later commit.
   }
-  return commit.name.empty() ? std::nullopt : std::optional(commit);
+  LastCommitFinder finder(std::move(hint));
+  for (const DirectoryEntry& entry : entries) finder.add_name(entry.name);
+  if (finder.get_last_name().empty()) return std::nullopt;
+  const auto entry = std::ranges::find(entries, finder.get_last_name(), &DirectoryEntry::name);
+  return TableCommit{entry->name, entry->modification_time_ms};
 }
 
 std::optional<Inventory> find_table_inventory(const InputStorage& storage, const JobInput& input,

@@ -16,6 +16,7 @@
 #include "input/io/file_operation.h"
 #include "input/io/input_path.h"
 #include "input/listing/directory_walker.h"
+#include "input/tables/last_commit.h"
 #include "input/tables/table_root.h"
 #include "model/reader_rules.h"
 
@@ -67,12 +68,10 @@ std::optional<std::string> find_last_commit(const std::string& path, TableFormat
   if (is_iceberg_metadata_file(path)) return path;
   const std::string directory = get_commit_directory(path, format);
   check_input_scope(directory, storage);
-  const FileOperationScope scope(directory);
-  std::string name;
-  for (const auto& entry : fs::directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
-    FileOperationScope::record_progress();
-    if (is_later_commit(entry.path().filename().native(), name)) name = entry.path().filename();
-  }
+  check_input_scope(fs::path(directory) / kVersionHintName, storage);
+  std::error_code error;
+  const std::string name = search_commit_directory(directory, error).get_last_name();
+  if (error) throw fs::filesystem_error("cannot list the table's commits", directory, error);
   return name.empty() ? std::nullopt : std::optional(directory + '/' + name);
 }
 

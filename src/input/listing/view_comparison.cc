@@ -20,6 +20,7 @@
 #include "input/listing/skipped_files.h"
 #include "input/paths/path_pattern.h"
 #include "input/paths/staged_partitions.h"
+#include "input/tables/last_commit.h"
 
 namespace exactsplit {
 namespace {
@@ -169,24 +170,36 @@ class ViewComparer {
 
   // If the listed commit `is_removed`, any later one is a conflict, because no worker can resolve the table any more.
   void search_later_commits(const fs::path& listed_path, bool is_removed) {
-    const std::optional<uint64_t> listed_number = parse_commit_number(listed_path.filename().native());
+    const fs::path directory = listed_path.parent_path();
+    const fs::path hint_path = directory / kVersionHintName;
     const FileOperationScope scope(listed_path.native());
-    check_scope(listed_path.parent_path());
-    std::error_code error;
-    for (fs::directory_iterator entry(listed_path.parent_path(), error);
-         !error && entry != fs::directory_iterator() && result_.conflict.empty(); entry.increment(error)) {
-      FileOperationScope::record_progress();
+    check_scope(directory);
+    check_scope(hint_path);
+    const auto compare_commit = [&](const fs::path& path, const fs::path& committing_path) {
+      const bool is_later =
+          parse_commit_number(path.filename().native()) > parse_commit_number(listed_path.filename().native());
       struct stat status{};
-      if (parse_commit_number(entry->path().filename().native()) <= listed_number ||
-          ::stat(entry->path().c_str(), &status) != 0)
-        continue;
-      if (is_older_than_listing(status)) {
-        report_conflict(
-            entry->path(), listed_path.parent_path(),
-            fmt::format("has the later commit {}, which was not listed", quote_text(entry->path().native())));
-      } else if (is_removed) {
+      if (::stat(committing_path.c_str(), &status) != 0) return;
+      if (is_later && is_older_than_listing(status)) {
+        report_conflict(path, directory,
+                        fmt::format("has the later commit {}, which was not listed", quote_text(path.native())));
+      } else if (is_removed && (is_later || path != committing_path)) {
         result_.conflict = fmt::format("no longer has the listed commit {}", quote_text(listed_path.native()));
       }
+    };
+    std::error_code error;
+    const std::string hinted_name =
+        fs::exists(hint_path, error) ? search_commit_directory(directory, error).get_hinted_name() : "";
+    const bool is_hadoop = parse_metadata_version(hinted_name).is_hadoop;
+    // Files that the hint excludes may be failed commits, or belong to an earlier catalog.
+    if (!hinted_name.empty() && !is_hadoop) return compare_commit(directory / hinted_name, hint_path);
+    for (fs::directory_iterator entry(directory, error);
+         !error && entry != fs::directory_iterator() && result_.conflict.empty(); entry.increment(error)) {
+      FileOperationScope::record_progress();
+      const std::string name = entry->path().filename();
+      if (is_later_commit(name, listed_path.filename().native()) &&
+          (!is_hadoop || parse_metadata_version(name).is_hadoop))
+        compare_commit(entry->path(), entry->path());
     }
   }
 

@@ -1,7 +1,6 @@
 #include "input/tables/iceberg/metadata_search.h"
 
 #include <algorithm>
-#include <charconv>
 #include <chrono>
 #include <map>
 #include <optional>
@@ -12,6 +11,7 @@
 #include "common/error.h"
 #include "input/cells/value_text.h"
 #include "input/csv/decompression.h"
+#include "input/tables/last_commit.h"
 #include "input/tables/table_root.h"
 #include "input/tables/table_snapshot.h"
 #include "input/tables/table_storage.h"
@@ -19,40 +19,14 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::string_view kHintName = "version-hint.text";
 constexpr ByteView kGzipMagicNumber = "\x1F\x8B";
 constexpr uint64_t kMemoryPerJsonByte = 10;
 // Some writers create a metadata file under its final name, and then fill it.
 constexpr std::chrono::seconds kWriteTimeout(3);
 constexpr std::chrono::milliseconds kWritePollInterval(20);
 
-// A Hadoop catalog commits vN.metadata.json by renaming it. Other catalogs write N-UUID.metadata.json before a commit,
-// which may fail.
-struct MetadataVersion {
-  std::optional<uint64_t> number;
-  bool is_hadoop = false;
-
-  [[nodiscard]] MetadataVersion get_successor() const { return {*number + 1, is_hadoop}; }
-  auto operator<=>(const MetadataVersion&) const = default;
-};
-
 using FilesByVersion = std::multimap<MetadataVersion, DirectoryEntry>;
 using MetadataFile = FilesByVersion::value_type;
-
-// Returns the part before ".metadata.json", ".gz.metadata.json" or ".metadata.json.gz".
-std::string_view get_stem(std::string_view name) {
-  name = name.substr(0, name.rfind(".metadata.json"));
-  return name.ends_with(".gz") ? name.substr(0, name.size() - 3) : name;
-}
-
-MetadataVersion parse_version(std::string_view stem) {
-  const bool is_hadoop = stem.starts_with('v');
-  const char* const end = stem.data() + stem.size();
-  uint64_t number = 0;
-  const auto result = std::from_chars(stem.data() + (is_hadoop ? 1 : 0), end, number);
-  const bool is_valid = result.ec == std::errc() && (result.ptr == end || (!is_hadoop && *result.ptr == '-'));
-  return is_valid ? MetadataVersion{number, is_hadoop} : MetadataVersion{};
-}
 
 // Returns nothing if the file is absent. The caller has other metadata with `held_bytes` of JSON.
 std::optional<IcebergMetadata> read_metadata_file(const InputStorage& storage, const std::string& uri,
@@ -88,7 +62,7 @@ class MetadataSearch {
         directory_(get_commit_directory(table_uri, TableFormat::kIceberg)),
         memory_(memory) {
     // An access policy may deny the request for an absent object.
-    if (list_files()) hint_ = read_table_file(storage, resolve_table_uri(directory_, kHintName)).value_or("");
+    if (list_files()) hint_ = read_table_file(storage, resolve_table_uri(directory_, kVersionHintName)).value_or("");
     hint_.erase(hint_.find_last_not_of(" \t\r\n") + 1);
     if (!hint_.empty()) list_files();  // The hint may name a later commit.
     if (files_.empty()) throw_invalid_table(table_uri_, "it has no metadata file");
@@ -145,9 +119,9 @@ class MetadataSearch {
     files_.clear();
     bool has_hint = false;
     for (const DirectoryEntry& entry : list_table_directory(storage_, directory_)) {
-      has_hint = has_hint || entry.name == kHintName;
+      has_hint = has_hint || entry.name == kVersionHintName;
       if (entry.name.starts_with('.') || !is_iceberg_metadata_file(entry.name)) continue;
-      files_.emplace(parse_version(get_stem(entry.name)), entry);
+      files_.emplace(parse_metadata_version(entry.name), entry);
       last_write_time_ = std::max(last_write_time_, Time(std::chrono::milliseconds(entry.modification_time_ms)));
     }
     return has_hint;
@@ -191,10 +165,11 @@ class MetadataSearch {
     if (entry == entries.end() || (!is_unique && (*entry).modification_time_ms != last_commit.modification_time_ms))
       throw_replaced_commit(table_uri_, last_commit);
     if (file.second.name == last_commit.name) return false;
-    if (metadata.get_previous_names().contains(last_commit.name) ||
-        (file.first.is_hadoop && !is_unique && is_later_commit(file.second.name, last_commit.name)))
+    // A submission that found no hint has the highest name, which may be that of any ancestor.
+    const bool is_descendant = metadata.get_previous_names().contains(last_commit.name);
+    if (is_later_commit(file.second.name, last_commit.name) && (is_descendant || (file.first.is_hadoop && !is_unique)))
       return true;
-    if (file.second.modification_time_ms > last_commit.modification_time_ms)
+    if (is_descendant || file.second.modification_time_ms > last_commit.modification_time_ms)
       throw_ambiguous(file.second.name, last_commit.name);
     return false;
   }
@@ -205,22 +180,13 @@ class MetadataSearch {
                                                 quote_text(name), quote_text(other_name)));
   }
 
-  // A hint is a version, a file name or its stem.
-  [[nodiscard]] FilesByVersion::const_iterator find_hinted_file() const {
-    if (hint_.empty()) return files_.end();
-    const std::string_view stem = get_stem(std::string_view(hint_).substr(hint_.rfind('/') + 1));
-    const auto entry = std::ranges::find(files_, stem, [](const auto& file) { return get_stem(file.second.name); });
-    if (entry != files_.end()) return entry;
-    const MetadataVersion version = parse_version(fmt::format("v{}", stem));
-    return version.number ? files_.find(version) : files_.end();
-  }
-
   // Without a hint, it returns the highest version.
   [[nodiscard]] const MetadataFile& select_file(bool accepts_twin) const {
-    const auto hinted = find_hinted_file();
+    const auto hinted =
+        std::ranges::find_if(files_, [&](const auto& file) { return is_hinted_file(hint_, file.second.name); });
     if (hinted != files_.end() && !hinted->first.is_hadoop) return *hinted;
     MetadataVersion version = hinted == files_.end() ? files_.rbegin()->first : hinted->first;
-    if (hinted == files_.end() && !hint_.empty() && parse_version(hint_).number != version.number) {
+    if (hinted == files_.end() && !hint_.empty() && parse_metadata_version(hint_).number != version.number) {
       throw_invalid_table(table_uri_, fmt::format("version-hint.text has {}, which names no metadata file; put the "
                                                   "current metadata file in input.paths",
                                                   quote_excerpt(hint_)));
