@@ -33,4 +33,6 @@ ConnectionPriorityScope::ConnectionPriorityScope() { ++priority_scope_count; }
 
 ConnectionPriorityScope::~ConnectionPriorityScope() { --priority_scope_count; }
 
+bool ConnectionPriorityScope::is_active() { return priority_scope_count > 0; }
+
 }  // namespace exactsplit

@@ -27,13 +27,15 @@ class ConnectionQueue {
   std::deque<Waiter*> waiters_;
 };
 
-// While it exists, the calling thread enters each ConnectionQueue at the front.
+// While it exists, the calling thread enters each ConnectionQueue at the front, and waits for no RequestPacer.
 class ConnectionPriorityScope {
  public:
   ConnectionPriorityScope();
   ConnectionPriorityScope(const ConnectionPriorityScope&) = delete;
   ConnectionPriorityScope& operator=(const ConnectionPriorityScope&) = delete;
   ~ConnectionPriorityScope();
+
+  static bool is_active();
 };
 
 }  // namespace exactsplit

@@ -25,7 +25,8 @@ constexpr std::chrono::milliseconds kBurstDuration{100};
 bool RequestPacer::wait_to_send(double max_rate) {
   const std::lock_guard queue_lock(queue_mutex_);
   const double current_rate = get_current_rate();
-  const std::chrono::duration<double> interval(1 / std::min(current_rate, max_rate));
+  const std::chrono::duration<double> interval((1.0 + priority_request_count_.exchange(0)) /
+                                               std::min(current_rate, max_rate));
   const Clock::time_point now = Clock::now();
   send_time_ = std::max(current_rate < max_rate ? now : now - kBurstDuration,
                         send_time_ + std::chrono::duration_cast<Clock::duration>(interval));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <limits>
@@ -17,6 +18,9 @@ class RequestPacer {
   // their calls. After a pause, a tenth of a second's requests at `max_rate` may be sent at once.
   bool wait_to_send(double max_rate = std::numeric_limits<double>::infinity());
 
+  // Delays the next wait_to_send for a request that is sent without it. Does not block.
+  void record_priority_request() { ++priority_request_count_; }
+
   void record_success();
   void record_throttling();
 
@@ -30,6 +34,7 @@ class RequestPacer {
 
   std::mutex queue_mutex_;  // Held while the first caller sleeps.
   Clock::time_point send_time_;
+  std::atomic<uint32_t> priority_request_count_ = 0;  // Not yet included in send_time_.
 
   mutable std::mutex mutex_;
   double rate_limit_ = std::numeric_limits<double>::infinity();

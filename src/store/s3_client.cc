@@ -470,6 +470,7 @@ class S3Client::Implementation {
 
  private:
   void wait_to_send(RequestPacer& pacer) {
+    if (ConnectionPriorityScope::is_active()) return pacer.record_priority_request();
     // A higher rate delays only bursts of small requests.
     constexpr double kMaxThrottlingRate = 256;
     const bool is_limited = options_.always_limits_rate || std::chrono::steady_clock::now() < limit_end_time_.load();

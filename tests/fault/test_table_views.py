@@ -9,11 +9,12 @@ import time
 
 import deltalake
 import pyarrow.fs
+import pyarrow.parquet
 import pytest
 from deployment import Deployment
 from s3_servers import ACCESS_KEY, BUCKET, ThrottlingProxy, run_minio, run_server
 from support.jobs import create_job, create_table, write_job
-from support.program import PROGRAM, UNSHARE, read_line
+from support.program import PROGRAM, UNSHARE, read_line, wait_until
 from test_path_viewer import CLOCK_TICK_SECONDS, create_mount_launcher, read_refusal
 from test_worker_views import wait_for_detail
 
@@ -39,6 +40,20 @@ def test_stale_copy_of_the_viewer_is_refused_if_a_worker_has_a_later_commit(tmp_
         deployment.start_worker(launcher=create_mount_launcher(current, stale))
         message = read_refusal(deployment.start_worker(), create_job(input={"paths": [str(stale)]}))
     assert "has the later commit" in message and f"{1:020}.json" in message
+
+
+@pytest.mark.parametrize("stems", [("00001-a", "00002-b"), ("v1", "v2")])
+def test_stale_copy_of_the_viewer_is_refused_if_a_worker_has_a_later_hint(tmp_path, stems):
+    for name, count in [("current", 2), ("stale", 1)]:
+        (directory := tmp_path / name / "metadata").mkdir(parents=True)
+        for stem in stems[:count]:
+            (directory / f"{stem}.metadata.json").write_text("{}")
+            (directory / "version-hint.text").write_text(stem)
+    time.sleep(CLOCK_TICK_SECONDS)
+    with Deployment(tmp_path) as deployment:
+        deployment.start_worker(launcher=create_mount_launcher(tmp_path / "current", tmp_path / "stale"))
+        message = read_refusal(deployment.start_worker(), create_job(input={"paths": [str(tmp_path / "stale")]}))
+    assert "has the later commit" in message and f"{stems[1]}.metadata.json" in message
 
 
 def test_stale_copy_with_the_same_inode_is_not_read(tmp_path):
@@ -128,3 +143,21 @@ def test_commit_on_s3_after_the_acknowledgment_does_not_count(tmp_path, fault):
         assert status["state"] == "refused" and "submit the job again" in status["error"]
     else:
         assert status["details"]["row_count"] == 1200
+
+
+def test_submission_does_not_wait_behind_the_paced_requests_of_other_jobs(tmp_path):
+    append_rows(table := tmp_path / "table", 0)
+    with serve_table(tmp_path, table) as (proxy, files, deployment):
+        for index in range(48):
+            pyarrow.parquet.write_table(create_table(20, index), f"{BUCKET}/other/{index}.parquet", filesystem=files)
+        deployment.environment["EXACTSPLIT_S3_REQUEST_RATE"] = "4"
+        worker = deployment.start_worker()
+        other_path = worker.submit_job(create_job(input={"paths": [f"s3://{BUCKET}/other"]}))
+
+        def count_file_requests():
+            return sum(path.endswith(".parquet") for _, path, _, _ in proxy.requests)
+
+        wait_until(lambda: count_file_requests() >= 4)
+        job_path = worker.submit_job(S3_JOB)
+        worker.request_document(other_path + "/cancel", {})
+        assert worker.wait_for_outcome(job_path)["state"] == "succeeded"

@@ -6,6 +6,7 @@
 #include "input/io/input_path.h"
 #include "input/listing/path_listing.h"
 #include "input/tables/table_root.h"
+#include "store/connection_queue.h"
 #include "worker/api/request_memory.h"
 #include "worker/inventory/file_inspector.h"
 #include "worker/inventory/inventory_service.h"
@@ -58,8 +59,12 @@ std::shared_ptr<void> attach_table_commit(ApiContext& context, JobRecord& record
   const std::string& uri = input.paths.front();
   const InputStorage storage = confine_storage(
       context.options.storage, record.input_prefixes.empty() ? input.allowed_prefixes : record.input_prefixes);
+  // The requests of running jobs may fill the queue of a limited request rate for longer than kProbeTimeout.
   const auto probe = std::make_shared<std::future<std::optional<TableFormat>>>(
-      std::async(std::launch::async | std::launch::deferred, find_table_format, storage, uri));
+      std::async(std::launch::async | std::launch::deferred, [storage, uri] {
+        const ConnectionPriorityScope priority_scope;
+        return find_table_format(storage, uri);
+      }));
   if (probe->wait_for(kProbeTimeout) == std::future_status::timeout) return probe;
   std::optional<TableFormat> format;
   try {
@@ -67,6 +72,7 @@ std::shared_ptr<void> attach_table_commit(ApiContext& context, JobRecord& record
   } catch (const Error& error) {
     log_info(record.id, "cannot look for a table at submission: {}", error.what());
   }
+  const ConnectionPriorityScope priority_scope;
   if (format) record.table_commit = fetch_last_commit(storage, uri, *format);
   return nullptr;
 }
