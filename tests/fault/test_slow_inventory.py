@@ -89,6 +89,28 @@ def test_one_worker_repeats_the_inventory_of_a_lost_acceptor(proxy, workers):
     assert slow_input.count_listings() == 3, slow_input.requests
 
 
+@pytest.mark.parametrize("loses_acceptor", [False, True])
+def test_cancellation_ends_the_inventory_on_all_workers(proxy, workers, loses_acceptor):
+    slow_input = SlowInput(proxy)
+    for worker in workers:
+        job_path = worker.submit_job(JOB, request_id="nightly")
+    wait_until(slow_input.count_listings)
+
+    def list_successors():
+        return [worker for worker in workers if "taking the inventory" in worker.log_path.read_text()]
+
+    if loses_acceptor:
+        workers.pop(0).process.kill()
+        wait_until(lambda: slow_input.count_listings() == 2)
+    successors = list_successors()
+    other = next(worker for worker in reversed(workers) if worker not in successors)
+    assert other.request_document(job_path + "/cancel", {})["state"] == "cancelled"
+    for worker in workers:
+        wait_until(lambda w=worker: b"exactsplit_active_jobs 0" in w.send_request("GET", "/metrics").body)
+    assert list_successors() == successors
+    assert not is_pinned(other, job_path)
+
+
 def test_inventory_that_blocks_is_taken_over(tmp_path, file_faults):
     with Deployment(tmp_path) as deployment:
         job = deployment.generate_job("--files", 1)

@@ -97,20 +97,24 @@ void InventoryClaims::wait_for_next_poll(TaskRunner& task_runner) const {
   }
 }
 
-void InventoryClaims::wait_for_claim(const JobRecord& record, TaskRunner& task_runner) {
+bool InventoryClaims::wait_for_claim(const JobRecord& record, TaskRunner& task_runner) {
   while (!services_.store.probe_object(get_pin_key(record))) {
     const Claim claim = load_latest_claim(record);
     if (claim.holder == options_.identity.incarnation) break;
-    if (!is_advancing(record.id, claim, fetch_holder_progress(services_, record.id, claim.holder)) &&
-        try_store_claim(record, claim.index + 1)) {
-      log_info(record.id, "taking the inventory with claim_index={}: the last holder makes no progress",
-               claim.index + 1);
-      break;
+    if (!is_advancing(record.id, claim, fetch_holder_progress(services_, record.id, claim.holder))) {
+      // The holder also stops if the job is cancelled or refused.
+      if (services_.job_store.load_outcome(record)) return false;
+      if (try_store_claim(record, claim.index + 1)) {
+        log_info(record.id, "taking the inventory with claim_index={}: the last holder makes no progress",
+                 claim.index + 1);
+        break;
+      }
     }
     wait_for_next_poll(task_runner);
   }
   const std::scoped_lock lock(mutex_);
   observations_by_job_.erase(record.id);
+  return true;
 }
 
 std::shared_ptr<InventoryActivity> InventoryClaims::begin_attempt(const std::string& job_id, TaskRunner& task_runner) {

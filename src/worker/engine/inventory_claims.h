@@ -26,8 +26,9 @@ class InventoryClaims {
   // `options` must outlive this object.
   InventoryClaims(const EngineOptions& options, EngineServices services) : options_(options), services_(services) {}
 
-  // Blocks until this worker holds the latest claim, or the inventory is pinned. `task_runner` throws if the job ends.
-  void wait_for_claim(const JobRecord& record, TaskRunner& task_runner);
+  // Blocks until this worker holds the latest claim, or the inventory is pinned. Returns false if the job gets
+  // an outcome first. `task_runner` throws if this worker stops the job.
+  [[nodiscard]] bool wait_for_claim(const JobRecord& record, TaskRunner& task_runner);
 
   [[nodiscard]] Claim load_latest_claim(const JobRecord& record) const;
 

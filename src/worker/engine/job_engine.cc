@@ -332,11 +332,13 @@ void JobEngine::stop_job(const JobRecord& record) {
   constexpr size_t kMaxNotifiedCount = 32;
   std::vector<WorkerIdentity> members = load_members(record);
   if (members.empty()) {
-    // The acceptor of a queued job reads its outcome only rarely.
+    // The acceptor of a queued job reads its outcome only rarely, and the inventory's holder only after its attempt.
+    const Incarnation holder = load_inventory_holder(record);
     const EngineResources& resources = implementation_->resources;
     members = resources.services.worker_directory.list_workers(resources.options.failure_timeout);
     std::erase_if(members, [&](const WorkerIdentity& worker) {
-      return worker.incarnation != record.acceptor || worker == resources.options.identity;
+      return (worker.incarnation != record.acceptor && worker.incarnation != holder) ||
+             worker == resources.options.identity;
     });
   }
   for (size_t index = 0; index < members.size(); index += 1 + (members.size() - 1) / kMaxNotifiedCount) {

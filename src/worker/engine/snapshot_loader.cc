@@ -93,26 +93,27 @@ void SnapshotLoader::run_inventory_attempt(bool is_new_job,
   });
 }
 
-wire::JobSummary SnapshotLoader::summarize_job(bool is_new_job) {
+std::optional<wire::JobSummary> SnapshotLoader::summarize_job(bool is_new_job) {
   InventoryService& inventories = resources_.services.inventory_service;
   std::unique_lock lock(mutex_);
   std::optional<wire::JobSummary> summary = summary_;
   lock.unlock();
   // A queued job must not decode its file list for each poll.
-  if (summary && inventories.has_inventory(summary->inventory_digest())) return *summary;
+  if (summary && inventories.has_inventory(summary->inventory_digest())) return summary;
   const auto check_digest = [this](const std::string& digest) {
     check_legacy_inventory(resources_.services.store, resources_.options.storage, resources_.services.job_store,
                            definition_.load_record(), digest);
   };
-  if (!is_new_job && !definition_.load_job()->input.inventory)
-    resources_.inventory_claims.wait_for_claim(*definition_.load_record(), task_queue_);
+  if (!is_new_job && !definition_.load_job()->input.inventory &&
+      !resources_.inventory_claims.wait_for_claim(*definition_.load_record(), task_queue_))
+    return std::nullopt;
   run_inventory_attempt(is_new_job, [&](TaskRunner& task_runner, FileListMemory& memory) {
     summary = create_summary(inventories.pin_inventory(*definition_.load_record(), *definition_.load_job(), task_runner,
                                                        memory, is_new_job, check_digest));
   });
   lock.lock();
   summary_ = summary;
-  return *summary;
+  return summary;
 }
 
 wire::JobSummary SnapshotLoader::create_summary(const std::shared_ptr<const Inventory>& inventory) {
@@ -189,7 +190,7 @@ StoreSnapshot SnapshotLoader::load_snapshot(const LoadStoreSnapshot& request) {
     const std::lock_guard lock(mutex_);
     snapshot.memory_refusal = snapshot_refusal_ = resources_.memory_budget.encode_refusal(error, snapshot.job);
   }
-  snapshot.has_outcome = is_new_job && has_outcome.get();
+  if (is_new_job) snapshot.has_outcome = has_outcome.get();
   snapshot.leased_workers = workers.get();
   return snapshot;
 }
@@ -197,7 +198,13 @@ StoreSnapshot SnapshotLoader::load_snapshot(const LoadStoreSnapshot& request) {
 void SnapshotLoader::complete_snapshot(const LoadStoreSnapshot& request, bool is_new_job,
                                        const std::shared_future<std::vector<WorkerIdentity>>& workers,
                                        StoreSnapshot& snapshot) {
-  snapshot.job = snapshot.latest_plan ? snapshot.latest_plan->get_content().job() : summarize_job(is_new_job);
+  std::optional<wire::JobSummary> summary =
+      snapshot.latest_plan ? snapshot.latest_plan->get_content().job() : summarize_job(is_new_job);
+  if (!summary) {
+    snapshot.has_outcome = true;
+    return;
+  }
+  snapshot.job = std::move(*summary);
   snapshot.stripe_bounds = find_stripe_bounds();
   if (!snapshot.latest_plan) return;
   snapshot.job.set_min_state_bytes(std::max(snapshot.job.min_state_bytes(), cache_.get_state_bytes()));

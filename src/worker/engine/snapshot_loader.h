@@ -50,7 +50,8 @@ class SnapshotLoader {
   // Throws kRefused if `crashes` show that some rows cannot be read.
   CrashHistory check_row_crashes(const std::vector<wire::CrashRecord>& crashes, const wire::JobSummary& job,
                                  const std::vector<WorkerIdentity>& workers);
-  wire::JobSummary summarize_job(bool is_new_job);
+  // Returns nothing if the job gets an outcome while another worker takes its inventory.
+  std::optional<wire::JobSummary> summarize_job(bool is_new_job);
   wire::JobSummary create_summary(const std::shared_ptr<const Inventory>& inventory);
   std::shared_ptr<const std::vector<uint64_t>> find_stripe_bounds();
   // Adds what planning needs to `snapshot`. Its latest_plan, if there is one, is set.
