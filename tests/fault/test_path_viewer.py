@@ -251,6 +251,20 @@ def test_submission_with_invalid_listing_is_refused(deployment, job, token):
     assert worker.request_document("/v1/jobs")["jobs"] == []
 
 
+@pytest.mark.parametrize(("listed_version", "job_version", "status"), [(5, None, 201), (4, None, 400), (6, 5, 400)])
+def test_listing_of_a_client_with_the_previous_default_is_accepted(
+    deployment, job, listed_version, job_version, status
+):
+    worker = deployment.start_worker()
+    token = take_listing(deployment, replace_input(job, reader_version=listed_version))
+    job = replace_input(job, reader_version=job_version) if job_version else job
+    response = worker.send_request("POST", f"/v1/jobs?listing={token}", {"job": job})
+    assert response.status == status
+    if status == 201:
+        assert worker.wait_for_result("/v1/jobs/" + response.document["id"]) == worker.run_job(job)
+        assert len(list(deployment.store.glob("inventories/*"))) == 1
+
+
 def write_partitions(directory, partition_count):
     """Returns a job on `directory`, in whose partitions it writes two files of one row each."""
     for index in range(partition_count):

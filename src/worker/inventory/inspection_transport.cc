@@ -6,6 +6,7 @@
 #include "common/error_json.h"
 #include "common/job_id.h"
 #include "common/reading_scope.h"
+#include "common/release.h"
 #include "input/inventory/blocked_paths.h"
 #include "input/io/file_operation.h"
 #include "input/paths/file_uri.h"
@@ -34,6 +35,7 @@ Bytes encode_error(const Error& error) {
   return encode_cbor({{"error", error.what()},
                       {"kind", error.get_kind()},
                       {"cause", error.get_cause()},
+                      {"release", get_release()},
                       {"is_memory_refusal", error.get_cause() == ErrorCause::kMemoryLimit}});
 }
 
@@ -105,7 +107,13 @@ nlohmann::json InspectionPool::send_document(const WorkerIdentity& peer, const H
   auto document = nlohmann::json::from_cbor(body.erase(0, body.find_first_not_of(' ')));
   if (!document.contains("error")) return std::move(document.at("response"));
   if (document.at("is_memory_refusal")) throw PeerMemoryRefusal(document.at("error"));
-  throw Error(document.at("kind").get<ErrorKind>(), document.at("error"), document.at("cause").get<ErrorCause>());
+  const auto kind = document.at("kind").get<ErrorKind>();
+  const auto cause = document.at("cause").get<ErrorCause>();
+  // This worker has validated the job. A peer of another release may lack its keys or its reader version.
+  if (kind == ErrorKind::kRefused && cause == ErrorCause::kUnspecified &&
+      document.value("release", "") != get_release())
+    throw EarlierReleaseError(Error(kind, document.at("error")));
+  throw Error(kind, document.at("error"), cause);
 }
 
 milliseconds compute_stall_timeout(milliseconds failure_timeout) {

@@ -115,7 +115,11 @@ PathView InventoryService::load_view(const std::string& token, FileListMemory& m
 
 void InventoryService::validate_listing(const std::string& token, const JobInput& input, FileListMemory& memory) {
   const PathListing listing = load_view(token, memory).listing;
-  if (listing.paths_checksum == compute_paths_checksum(input)) return;
+  // Clients are upgraded after the workers. These reader versions list the same files, unless the later one refuses.
+  JobInput listed_input = input;
+  if (listing.reader_version >= kReaderVersionOfRelease06)
+    listed_input.reader_version = std::min(input.reader_version, listing.reader_version);
+  if (listing.paths_checksum == compute_paths_checksum(listed_input)) return;
   throw_refused(
       "invalid query parameter listing: it was taken for another job, or by a client of another release "
       "(reader_version={}, "
