@@ -8,6 +8,7 @@ import time
 
 import pytest
 from deployment import Deployment
+from support.program import run_command
 from users import create_user
 
 REVOCATION_DELAY = 5
@@ -79,3 +80,11 @@ def test_commands_escape_the_control_characters_of_a_request_id(deployment, work
         assert "né" in output and not set(CONTROL_CHARACTERS) & set(output) and "\nsubmitter" not in output, command
     status = json.loads(deployment.read_output("status", job_id, "--json", "--cluster", worker.address))
     assert status["request_id"] == request_id
+
+
+def test_prepared_drop_escapes_the_control_characters_of_an_output(deployment, worker):
+    (job_path := deployment.directory / "prepared.json").write_text(json.dumps(deployment.generate_job()))
+    output = deployment.directory / f"né{CONTROL_CHARACTERS}"
+    deployment.read_output("prepare", job_path, "--output", output, "--cluster", worker.address)
+    error = run_command("prepared", "drop", "all", "--cluster", worker.address, env=deployment.environment).stderr
+    assert "né" in error and not set(CONTROL_CHARACTERS) & set(error)

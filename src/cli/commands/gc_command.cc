@@ -40,7 +40,7 @@ void run_gc(const GcCommandOptions& options) {
       nlohmann::json::parse(client->send_long_request({.method = "POST", .path = "/v1/gc", .body = body.dump()}));
   if (options.prints_json) return print_json(report);
   for (const nlohmann::json& warning : report.at("warnings"))
-    fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
+    fmt::print(stderr, "warning: {}\n", escape_control_characters(warning.get<std::string>()));
   if (report.contains("cutoff_time_ms")) {
     const std::chrono::sys_seconds cutoff(std::chrono::seconds(report.at("cutoff_time_ms").get<int64_t>() / 1000));
     print_line(fmt::format("Keeping everything since {:%FT%TZ}", cutoff));

@@ -112,7 +112,7 @@ void drop_inputs(const PrepareOptions& options) {
   for (const nlohmann::json& input : response.at("inputs")) {
     for (const nlohmann::json& output : input.at("outputs"))
       fmt::println(stderr, "the objects at {} remain; delete them if no other input uses them",
-                   output.at("uri").dump());
+                   escape_control_characters(output.at("uri").dump()));
   }
 }
 

@@ -45,7 +45,7 @@ nlohmann::json wait_for_replication(const ReplicateOptions& options) {
       deadline = std::min(deadline, Clock::now() + client.get_timeout());
       if (Clock::now() >= deadline) throw_unavailable("{}", error);
       if (!progress_line.show_text("waiting: " + error) && error != std::exchange(last_error, error))
-        fmt::println(stderr, "waiting: {}", error);
+        fmt::println(stderr, "waiting: {}", escape_control_characters(error));
       std::this_thread::sleep_for(kRetryDelay);
       continue;
     }
