@@ -10,6 +10,7 @@ namespace exactsplit {
 namespace {
 
 constexpr size_t kMaxSmallContentSize = size_t{256} << 10;
+constexpr size_t kChunkSize = size_t{4} << 20;
 
 auto read_any_copy(Store& store, const std::string& key, const auto& read_key) {
   decltype(read_key(key)) object;
@@ -57,7 +58,6 @@ bool try_put_small_content(Store& store, const std::string& key, ByteView bytes,
 
 // As has_content, with the memory of one chunk.
 bool has_large_content(Store& store, const std::string& key, ByteView bytes) {
-  constexpr size_t kChunkSize = size_t{4} << 20;
   try {
     const std::optional<VerifiedObject> object = verify_object(store, key, kChunkSize);
     return object && object->size == bytes.size() && object->checksum == compute_checksum(bytes, object->checksum_seed);
@@ -128,10 +128,15 @@ bool try_retain_small_content(Store& store, const std::string& key, ByteView byt
 
 void protect_content_object(Store& store, const std::string& key) {
   const GenerationCopy copy{key, find_current_generation(store, key)};
-  if (copy.generation == 0 || store.open_encoded_object(copy.get_store_key(), ReadBarrier::kDurable)) return;
+  if (copy.generation == 0) return;
+  try {
+    if (verify_object(store, copy.get_store_key(), kChunkSize, ReadBarrier::kDurable)) return;
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kInternal) throw;  // A corrupt copy is replaced.
+  }
   const std::optional<Bytes> object = read_encoded_content(store, key);
   if (!object) throw_unavailable("cannot keep key={}: `gc` has just removed it", key);
-  store.put_encoded_object(copy.get_store_key(), *object, PutMode::kIfAbsent);
+  put_encoded_content(store, copy.get_store_key(), *object);
 }
 
 void retain_content_object(Store& store, const std::string& key, const std::optional<VerifiedObject>& verified_copy) {

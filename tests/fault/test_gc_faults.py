@@ -13,6 +13,7 @@ from deployment import Deployment
 from file_faults import compile_library
 from support.program import PROGRAM, UNSHARE, wait_until
 from test_gc import ALL_KINDS, export_bundle, finish_job, run_gc
+from users import create_user
 
 DAY_SECONDS = 86400
 INCLUDE_OPTIONS = [f"--include={kind}" for kind in ALL_KINDS]
@@ -94,6 +95,45 @@ def test_removes_results_from_full_volume(tmp_path, has_cluster, has_earlier_run
             output = subprocess.check_output([*command, "--store", deployment.store], env=deployment.environment)
         counts = {kind: totals["count"] for kind, totals in json.loads(output)["removed"].items()}
         assert (counts["succeeded-jobs"], counts["manifests"]) == (3, 3)
+
+
+def start_on_volume(deployment):
+    """Returns a worker whose store is on a small volume, and the path of another file there."""
+    worker = deployment.start_worker(launcher=[*UNSHARE, "--mount", "sh", "-c", MOUNT_SCRIPT, deployment.store])
+    return worker, Path(f"/proc/{worker.process.pid}/root{deployment.store}/other.log")
+
+
+def test_run_that_frees_nothing_leaves_space_for_the_next(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        deployment.start_worker().stop_process()
+        worker, other_path = start_on_volume(deployment)
+        worker.run_job(deployment.generate_job(row_count=8000, feature_count=30))
+        assert worker.request_document("/v1/gc", {"older_than_ms": 1})["warnings"] == []
+        for _ in range(3):
+            fill_volume(other_path)
+            (warning,) = worker.request_document("/v1/gc", {"older_than_ms": 1000 * DAY_SECONDS})["warnings"]
+            assert "still full" in warning
+        fill_volume(other_path)
+        report = worker.request_document("/v1/gc", {"older_than_ms": 1, "include": ALL_KINDS})
+        assert (report["removed"]["manifests"]["count"], report["warnings"]) == (1, [])
+        assert other_path.with_name("ballast").stat().st_size > 256 << 10
+
+
+@pytest.mark.parametrize("has_earlier_run", [False, True])
+def test_revokes_token_on_full_volume(tmp_path, has_earlier_run):
+    with Deployment(tmp_path) as deployment:
+        deployment.start_worker().stop_process()
+        worker, other_path = start_on_volume(deployment)
+        user = create_user(deployment, worker, "alice", "analyst", ["/data"])
+        for _ in range(3):
+            worker.run_job(deployment.generate_job())
+        if has_earlier_run:
+            run_gc(deployment, worker)
+        fill_volume(other_path)
+        assert user.list_job_ids() == []
+        deployment.read_output("token", "revoke", "alice", "--timeout", "20s", "--cluster", worker.address)
+        assert user.send_request("GET", "/v1/jobs").status == 403
+        assert other_path.with_name("ballast").exists() or not has_earlier_run
 
 
 @pytest.mark.parametrize("pattern", ["manifests/*", "inventories/*"])

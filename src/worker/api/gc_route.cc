@@ -71,7 +71,8 @@ HttpResponse post_gc(ApiContext& context, const HttpRequest& request) {
     }
   }
   report = collect_garbage(store, context.services.job_store, options, std::move(report));
-  if (!options.is_dry_run) put_ballast(store);
+  if (!options.is_dry_run && !put_ballast(store))
+    report.warnings.insert("the store is still full; lower --older-than, or name further kinds with --include");
   nlohmann::json totals_by_kind = nlohmann::json::object();
   for (const auto& [kind, totals] : report.totals)
     totals_by_kind[kGarbageKindNames[static_cast<size_t>(kind)]] = {{"count", totals.count},

@@ -7,6 +7,7 @@
 #include "worker/api/access_rules.h"
 #include "worker/api/handler.h"
 #include "worker/job_store/audit_log.h"
+#include "worker/retention/store_space.h"
 
 namespace exactsplit {
 namespace {
@@ -40,7 +41,7 @@ HttpResponse list_tokens(ApiContext& context, const HttpRequest& /*request*/) {
   return describe_tokens(std::move(tokens), table->unreadable_digests);
 }
 
-HttpResponse revoke_tokens(ApiContext& context, const HttpRequest& request) {
+HttpResponse store_revocations(ApiContext& context, const HttpRequest& request) {
   const nlohmann::json document = parse_strict_json(request.body, "request");
   const JsonField root(document, "request");
   root.check_keys({"name", "id"});
@@ -73,6 +74,21 @@ HttpResponse revoke_tokens(ApiContext& context, const HttpRequest& request) {
     context.token_registry.revoke_unreadable_token(digest, name);
   }
   return describe_tokens(std::move(tokens), unreadable_digests);
+}
+
+// A user who fills the store must not keep a token by that.
+HttpResponse revoke_tokens(ApiContext& context, const HttpRequest& request) {
+  Store& store = context.services.store;
+  try {
+    return store_revocations(context, request);
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) throw;
+    store.check_readable();
+  }
+  free_space(store, get_unix_time_ms());
+  HttpResponse response = store_revocations(context, request);
+  put_ballast(store);
+  return response;
 }
 
 HttpResponse get_audit_log(ApiContext& context, const HttpRequest& request) {

@@ -71,11 +71,24 @@ void remove_job_directories(GcRun& run, const std::string& job_id) {
     run.store.remove_empty_directories(get_job_prefix(job_id));
 }
 
-void collect_jobs(GcRun& run) {
-  run.process_entries(kRecordPrefix, [&run, old_ids = list_old_outcomes(run)](const StoreEntry& entry) {
+void expire_jobs(GcRun& run) {
+  const Store::EntryVisitor expire_entry = [&run, old_ids = list_old_outcomes(run)](const StoreEntry& entry) {
     const std::string job_id = entry.key.substr(kRecordPrefix.size());
-    if (is_job_id(job_id)) run.set_job_state(job_id, expire_job(run, job_id, old_ids.contains(job_id)));
-  });
+    if (is_job_id(job_id) && run.get_job_state(job_id) == RetentionState::kUnfinished)
+      run.set_job_state(job_id, expire_job(run, job_id, old_ids.contains(job_id)));
+  };
+  try {
+    run.process_entries(kRecordPrefix, expire_entry);
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) throw;
+    run.store.check_readable();
+    // A full store may have space for only one tombstone beside the outcome that it replaces.
+    for (const StoreEntry& entry : run.store.list(kRecordPrefix)) expire_entry(entry);
+  }
+}
+
+void collect_jobs(GcRun& run) {
+  expire_jobs(run);
   // Workers restore a record from its index entry, so the entry goes first.
   remove_job_entries(run, "active/", RetentionState::kExpired);
   remove_job_entries(run, "submissions/", RetentionState::kRemoved);

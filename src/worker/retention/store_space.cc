@@ -12,17 +12,27 @@ namespace {
 const std::string kBallastKey = "ballast";
 // The blocks of a temporary worker's lease and probes, an audit entry, the first tombstones, and their directories.
 constexpr size_t kBallastSize = size_t{256} << 10;
+constexpr size_t kBallastStepSize = size_t{16} << 10;
+constexpr std::chrono::seconds kBallastTimeout{5};
 
 }  // namespace
 
-void put_ballast(Store& store) {
-  try {
-    // Random bytes keep their size on a file system that compresses.
-    if (!store.probe_object(kBallastKey)) store.put_without_barrier(kBallastKey, generate_random_bytes(kBallastSize));
-  } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kUnavailable) throw;
-    log_debug({}, "cannot store key={}: {}", kBallastKey, error.what());
+bool put_ballast(Store& store) {
+  GcRun run(store, /*job_store=*/nullptr, {});
+  const auto deadline = std::chrono::steady_clock::now() + kBallastTimeout;
+  // The writes that have used a removed ballast's space leave too little for an equal one.
+  for (size_t size = kBallastSize; size > 0 && std::chrono::steady_clock::now() < deadline; size -= kBallastStepSize) {
+    try {
+      // A user's file at that key is kept. Random bytes keep their size on a file system that compresses.
+      if (!store.probe_object(kBallastKey) || run.get_own_object_size(kBallastKey).value_or(size) < size)
+        store.overwrite(kBallastKey, generate_random_bytes(size));
+      return size == kBallastSize;
+    } catch (const Error& error) {
+      if (error.get_kind() != ErrorKind::kUnavailable) throw;
+      log_debug({}, "cannot store key={} with size_bytes={}: {}", kBallastKey, size, error.what());
+    }
   }
+  return false;
 }
 
 GcReport free_space(Store& store, int64_t cutoff_time_ms) {

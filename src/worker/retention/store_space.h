@@ -5,8 +5,9 @@
 // Lets `gc` start on a full store: each removal of saved data begins with a small write. The functions block.
 namespace exactsplit {
 
-// Stores the ballast, an object whose only purpose is that free_space can remove it. Ignores a full store.
-void put_ballast(Store& store);
+// Stores the ballast, an object whose only purpose is that free_space can remove it. Returns false if the store takes
+// only a smaller one, or none.
+bool put_ballast(Store& store);
 
 // Removes, without any write, the ballast and what can be recomputed: footers, and plans of ended jobs, that precede
 // `cutoff_time_ms`. So a wrong cutoff costs only time. Throws as the store does.

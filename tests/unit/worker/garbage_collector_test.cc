@@ -29,6 +29,7 @@ class MemoryStore : public Store {
     std::mutex mutex;
     std::map<std::string, Bytes> bytes_by_key;
     std::set<std::string> removed_keys;
+    std::set<std::string> rejected_keys;  // The next put of each fails.
     std::function<void()> check_removal;  // Called after each removal, with the mutex locked.
 
     // As if an attempt of each removal so far had timed out, and arrived now.
@@ -42,6 +43,7 @@ class MemoryStore : public Store {
 
   bool put_encoded_object(const std::string& key, ByteView object, PutMode mode) override {
     const auto lock = begin_call();
+    if (objects_.rejected_keys.erase(key) != 0) throw_unavailable("no space left");
     if (mode == PutMode::kReplace) objects_.bytes_by_key.erase(key);
     return objects_.bytes_by_key.emplace(key, object).second;
   }
@@ -334,6 +336,22 @@ TEST(GarbageCollectorTest, KeepsBundleOfJobThatSucceedsBeforeLateRemovals) {
   collect_content(scenario);
   run_job(scenario);
   expect_retained_and_protected_objects(scenario);
+}
+
+TEST(GarbageCollectorTest, CountsAllJobsIfConcurrentTombstonesLackSpace) {
+  GcScenario scenario;
+  for (const char* request_id : {"a", "b", "c"}) scenario.other.save_success(scenario.other.submit_job(request_id));
+  scenario.objects.rejected_keys = {"outcomes/" + create_job_id("b")};
+  EXPECT_EQ(scenario.other.run_gc({GarbageKind::kSucceededJobs}).totals[GarbageKind::kSucceededJobs].count, 3);
+}
+
+TEST(GarbageCollectorTest, ReplacesCorruptCopyOfCurrentGeneration) {
+  GcScenario scenario;
+  remove_and_store_objects(scenario);
+  scenario.objects.bytes_by_key.at(GenerationCopy{kManifestKey, 2}.get_store_key()).back() ^= 1;
+  run_job(scenario);
+  scenario.objects.repeat_removals();
+  EXPECT_EQ(read_content_object(scenario.other.store, kManifestKey), kManifestKey);
 }
 
 // A backup that is copied meanwhile relies on that.
