@@ -23,6 +23,8 @@ Seconds for 3M rows of 20 features and a numeric tree of 127 nodes, with 4 DuckD
 | The leaf | 0.32, 0.30, 0.26 | 0.72, 0.66, 0.63 | 0.25, 0.32, 0.37 |
 | All columns | 0.89, 0.70, 1.04 | 1.11, 0.95, 0.86 | 0.74, 0.89, 0.95 |
 
+Spark reads the table and plans the tree once more: the test with a tree of depth 20 took 35 s instead of 17 s, in single runs at a load average of about 70.
+
 ## What no query can notice
 
 **A changed unit in a few rows.** One applicant has `income` = 60. If that is 60,000 in thousands, the bonus is right. If it is 60 dollars, it is wrong. The cell, its type and the policy

@@ -83,6 +83,7 @@ class ConditionBuilder {
     } else if (is_date_condition(condition)) {
       add_date_cases();
     } else {
+      add_case(format_temporal_test(), "NULL");  // A job compares such a column only with dates.
       is_ordering() ? add_order_cases() : add_equality_cases();
     }
   }
@@ -135,6 +136,10 @@ class ConditionBuilder {
     return columns_.add_expression(fmt::format("{} {}", condition_.column, suffix), expression);
   }
   [[nodiscard]] std::string add_type_column() const { return add_column("as type", fmt::format("typeof({})", cell_)); }
+
+  [[nodiscard]] std::string format_temporal_test() const {
+    return fmt::format("({0} = 'DATE' OR {0} LIKE 'TIME%')", add_type_column());
+  }
 
   [[nodiscard]] std::string add_value_column() const {
     if (condition_.is_numeric)
@@ -255,7 +260,7 @@ class ConditionBuilder {
 
   void add_date_cases() {
     const std::string type = add_type_column();
-    const std::string is_temporal = fmt::format("({0} = 'DATE' OR {0} LIKE 'TIME%')", type);
+    const std::string is_temporal = format_temporal_test();
     const std::string text = format_sql_conversion(condition_.column, ColumnKind::kCategorical, {});
     const std::string time = add_column("as time", format_sql_sortable_time(cell_, text));
     for (const std::string& entry : rules_.missing_texts) {

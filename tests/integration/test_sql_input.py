@@ -121,6 +121,16 @@ def test_filter_compares_infinite_text_of_earlier_policy_as_number(batch, thresh
     batch.assert_leaves([2, 3])
 
 
+@pytest.mark.parametrize("cell", [date(2023, 7, 1), datetime(2023, 7, 1, 10)], ids=["date", "timestamp"])
+@pytest.mark.parametrize(("operator", "text"), [("!=", "unknown"), ("<", "q3"), ("in", ["a", "b"])])
+def test_filter_fails_for_temporal_column_and_text_that_is_no_date(batch, threshold_policy, cell, operator, text):
+    batch.set_policy(threshold_policy, [{"column": "day", "op": operator, "text": text}])
+    batch.write_file("0.parquet", {"x": [1], "day": [cell]})
+    batch.apply_policy(exit_code=2)
+    with pytest.raises(duckdb.Error, match="cannot be compared"):
+        query_leaves(batch.export_query())
+
+
 def test_filter_reads_stored_space_instead_of_directory(batch, threshold_policy):
     batch.set_policy(threshold_policy, [{"column": "term", "op": "!=", "text": "36 months"}])
     batch.write_file("term=36+months/0.parquet", {"x": [1], "term": ["36 months"]})
