@@ -23,6 +23,8 @@ LOCAL_SCHEME = "local://"
 MAX_JOB_BYTES = 16 << 20
 NULL_PARTITIONS = ("_NULL_", "__HIVE_DEFAULT_PARTITION__")
 OBJECT_MAGIC = b"exactsplit-object "
+OUTPUT_SIGNATURES = (b"-- The decisions", b"<!DOCTYPE", b"exactsplit-bundle")
+TEXT_EXTENSIONS = ("", ".txt", ".tab", ".psv", ".dat")
 WILDCARD_PATTERN = re.compile(r"[*?\[]")
 BRACKET_PATTERN = re.compile(r"\[([!^]?+)(\]?+(?:\[:\w+:\]|[^\]])*)\]")
 CHARACTER_CLASSES = {
@@ -233,6 +235,9 @@ def _find_protected_type(path: Path) -> str | None:
             return "a job file"
     if re.match(rb'\{\s*["}]', content):  # No reader accepts JSON, under any name.
         return None
+    if path.suffix.lower() in TEXT_EXTENSIONS and not content.startswith(OUTPUT_SIGNATURES):
+        # Title lines may precede the header.
+        first_line, *remainder = re.split(rb"[\r\n]", re.sub(rb"\A[^,;|\t]*", b"", content), maxsplit=1)
     is_delimited = any(delimiter in first_line and delimiter in text for delimiter in b",;|\t" for text in remainder)
     is_data = DATA_NAME_PATTERN.fullmatch(path.name) or content.startswith(b"PAR1") or is_delimited
     return "a data file" if is_data else None

@@ -74,7 +74,7 @@ def run_in_directory(directory):
         ("rows.CSV.gz", "it is a data file"),
         ("part-0.gz", "it is a data file"),
         ("braces.csv", "it is a data file"),
-        pytest.param("title.txt", "it is a data file", marks=pytest.mark.xfail(strict=True, reason="It has a title")),
+        ("title.txt", "it is a data file"),
         ("delta/_policy.json", "inside a Delta or Iceberg table"),
         ("link/policy.json", "inside a Delta or Iceberg table"),
         ("iceberg/metadata/v1.metadata.json", "inside a Delta or Iceberg table"),

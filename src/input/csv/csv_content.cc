@@ -5,6 +5,7 @@
 #include "input/csv/decoded_file.h"
 #include "input/csv/gzip_index.h"
 #include "input/paths/compression_extensions.h"
+#include "input/paths/text_extensions.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -45,7 +46,7 @@ bool is_csv_file(const FileReader& reader) {
   const FileType type = get_file_type(reader);
   if (type.has_extension({".csv", ".tsv"})) return true;
   // Other extensions are never CSV, so that a copy such as a.csv.bak is refused instead of counted.
-  const bool may_be_text = type.has_extension({"", ".txt", ".tab", ".psv", ".dat"});
+  const bool may_be_text = is_text_extension(type.extension);
   const bool is_archive = type.has_extension({".zip", ".tar", ".tgz", ".7z", ".rar", ".xz"});
   const bool is_workbook = type.has_extension({".xlsx", ".xls", ".ods"});
   if (!may_be_text && !is_archive && !is_workbook) return false;
