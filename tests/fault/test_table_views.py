@@ -122,9 +122,13 @@ def test_job_survives_a_checkpoint_and_a_clean_up_after_the_listing_of_the_log(t
         assert has_cleaned.is_set()
 
 
-@pytest.mark.parametrize("fault", ["slow_start", "outage"])
+@pytest.mark.parametrize("fault", ["slow_start", "outage", "only_checkpoint"])
 def test_commit_on_s3_after_the_acknowledgment_does_not_count(tmp_path, fault):
     current, stale = create_stale_copy(tmp_path)
+    if fault == "only_checkpoint":
+        for table in (stale, current):
+            deltalake.DeltaTable(table).create_checkpoint()
+            (table / f"_delta_log/{0:020}.json").unlink()
     has_committed = threading.Event()
     with serve_table(tmp_path, stale) as (proxy, files, deployment):
         worker = deployment.start_worker()

@@ -3,6 +3,7 @@
 import datetime
 import json
 import os
+import re
 import shutil
 import subprocess
 from decimal import Decimal
@@ -236,6 +237,18 @@ def test_time_selects_the_same_version_in_a_copy(cluster, tmp_path):
     for version, time in enumerate(times):
         policy = cluster.compute_policy(write_table_job(tmp_path, snapshot={"time": time}))
         assert json.loads(policy)["row_count"] == 1200 * (version + 1)
+
+
+def test_time_excludes_retried_commits_that_follow_a_later_one(cluster, tmp_path):
+    seconds = [10, 50, 30, 20, 60, 90, 80, 70, 65]
+    for version, second in enumerate(seconds):
+        write_deltalake(tmp_path / "table", create_table(seed=version), mode="append")
+        path = tmp_path / f"table/_delta_log/{version:020}.json"
+        path.write_text(re.sub(r'"timestamp":\d+', f'"timestamp":{1000 * second}', path.read_text()))
+    for second, version in [(25, 0), (40, 0), (55, 3), (66, 4), (85, 4), (90, 8)]:
+        time = datetime.datetime.fromtimestamp(second, UTC).isoformat()
+        policy = cluster.compute_policy(write_table_job(tmp_path, snapshot={"time": time}))
+        assert json.loads(policy)["row_count"] == 1200 * (version + 1), second
 
 
 @pytest.mark.parametrize("depth", [10, 20_000])

@@ -100,7 +100,8 @@ std::optional<TableCommit> fetch_last_commit(const InputStorage& storage, const 
   }
   LastCommitFinder finder(std::move(hint));
   for (const DirectoryEntry& entry : entries) finder.add_name(entry.name);
-  if (finder.get_last_name().empty()) return std::nullopt;
+  if (finder.get_last_name().empty())
+    return format == TableFormat::kDelta ? std::optional(TableCommit()) : std::nullopt;
   const auto entry = std::ranges::find(entries, finder.get_last_name(), &DirectoryEntry::name);
   return TableCommit{entry->name, entry->modification_time_ms};
 }

@@ -13,7 +13,8 @@ namespace exactsplit {
 // Returns whether the rows of `input` would depend on later commits, if its path is a table on S3. Performs no I/O.
 bool may_select_current_s3_table(const JobInput& input);
 
-// Returns the commit with the highest version in the table's directory `uri`.
+// Returns the last commit in the table's directory `uri`.
+// The name is empty if a Delta log has no commit, but perhaps a checkpoint.
 std::optional<TableCommit> fetch_last_commit(const InputStorage& storage, const std::string& uri, TableFormat format);
 
 // Resolves and pins the snapshot of the table that `input.paths` names, as it was at `last_commit`. Returns nothing if

@@ -48,6 +48,11 @@ LogListing list_log(const InputStorage& storage, const std::string& table_uri) {
 
 void remove_later_commits(const std::string& table_uri, const TableCommit& last_commit, LogListing& listing) {
   auto& commits = listing.modification_times_by_commit;
+  if (last_commit.name.empty()) {  // The log had only checkpoints.
+    if (!commits.empty())
+      listing.checkpoints.erase(listing.checkpoints.lower_bound(commits.begin()->first), listing.checkpoints.end());
+    return commits.clear();
+  }
   const uint64_t version = parse_commit_number(last_commit.name).value_or(0);
   const auto commit = commits.find(version);
   if (commit == commits.end() || commit->second != last_commit.modification_time_ms)
@@ -93,6 +98,13 @@ std::optional<uint64_t> find_version_at(const InputStorage& storage, const std::
   if (!is_committed(version)) return std::nullopt;
   for (uint64_t bit = std::bit_floor(modification_times.rbegin()->first); bit != 0; bit /= 2) {
     if (is_committed(version + bit)) version += bit;
+  }
+  if (!reader_rules::kRecordedCommitTimes.applies_to(reader_version)) return version;
+  // A commit that is retried after a conflict keeps its time, so it may follow one with a later time.
+  constexpr uint64_t kMaxConcurrentWriterCount = 16;
+  const uint64_t first_version = modification_times.begin()->first;
+  for (uint64_t earlier = version; earlier > first_version + 1 && earlier + kMaxConcurrentWriterCount > version;) {
+    if (!is_committed(--earlier)) version = earlier - 1;
   }
   return version;
 }
