@@ -29,5 +29,4 @@ CPU seconds of `evaluate` on 500,000 rows with four threads, three alternating r
 
 **What no rule can decide.** An undeclared column has `1.1` in its early rows and `1.10` in its late ones, and the treated share and the label rise.
 If these are app versions, the uplift is false. If they are one price, in two exports of rows that were sorted by an outcome, it is real. The same
-holds for `None` and `NA`. The type `text` decides. An undeclared `4821.000123` is a quantity, and its last digits are not checked. That one is a choice: it would cost a
-second read of every column of floats.
+holds for `None` and `NA`. The type `text` decides. The last digits of an undeclared `4821.000123` are [checked in the first read](../fractional-parts.md).

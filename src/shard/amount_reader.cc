@@ -109,7 +109,10 @@ ChunkAmounts read_chunk_amounts(const JobContext& context, RowRange rows, std::s
     if (amount && weight && Int128{std::abs(*amount)} * *weight < kWeightedAmountLimit) {
       if (!chunk.amounts.empty()) chunk.amounts[offset] = *amount;
       if (!chunk.weights.empty()) chunk.weights[offset] = *weight;
-    } else if (chunk.invalid.row_count++ == 0) {
+      continue;
+    }
+    chunk.invalid_offsets.push_back(offset);
+    if (chunk.invalid.row_count++ == 0) {
       chunk.invalid.first_row = rows.begin + offset;
       chunk.invalid.first_cells = describe_invalid_row(
           settings, {amounts.get_value(offset), weights.get_value(offset), propensities.get_value(offset)});

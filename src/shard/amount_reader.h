@@ -30,6 +30,7 @@ struct ChunkAmounts {
   std::vector<int64_t> amounts;   // Empty unless the job has an outcome.
   std::vector<uint32_t> weights;  // Empty unless the job has weights.
   InvalidAmounts invalid;
+  std::vector<uint32_t> invalid_offsets;
 };
 
 // Reads and rounds the outcome, weight and propensity columns of `rows`. `classes` has an element for each, and marks

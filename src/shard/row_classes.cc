@@ -12,6 +12,7 @@
 #include "model/job.h"
 #include "model/text.h"
 #include "shard/amount_reader.h"
+#include "shard/chunked_read.h"
 #include "shard/class_summary.h"
 #include "shard/piece_cache.h"
 
@@ -65,7 +66,8 @@ ClassColumn convert_amounts_to_labels(std::span<const int64_t> amounts) {
 }
 
 // Fills `classes`, which starts as zeros, for the chunk `rows`.
-ClassSummary classify_chunk(const JobContext& context, RowRange rows, std::span<uint8_t> classes) {
+ClassSummary classify_chunk(const JobContext& context, RowRange rows, std::span<uint8_t> classes,
+                            bool filters_invalid_rows = false) {
   const Settings& settings = context.job->settings;
   const Dataset& dataset = *context.dataset;
   mark_filtered_rows(context, rows, classes);
@@ -85,10 +87,14 @@ ClassSummary classify_chunk(const JobContext& context, RowRange rows, std::span<
       ++summary.filtered_row_count;
     } else if (label == kUnknownIndex || treatment == kUnknownIndex) {
       ++summary.invalid_row_count;
+      if (filters_invalid_rows) classes[offset] = kFilteredRowClass;
     } else {
       classes[offset] = get_class_index(treatment, label);
       ++summary.class_counts[get_class_index(treatment, label)];
     }
+  }
+  if (filters_invalid_rows) {
+    for (const uint32_t offset : amounts.invalid_offsets) classes[offset] = kFilteredRowClass;
   }
   summary.invalid_amounts = amounts.invalid;
   summary.invalid_row_count += amounts.invalid.row_count;
@@ -176,6 +182,17 @@ std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, Row
                         shard.end - 1, classified->summary.invalid_row_count);
   }
   return {classified, &classified->classes};
+}
+
+std::shared_ptr<const RowClasses> get_valid_row_classes(const JobContext& context, RowRange shard) {
+  const auto classified = get_classified_shard(context, shard);
+  if (classified->summary.invalid_row_count == 0) return {classified, &classified->classes};
+  auto classes = std::make_shared<RowClasses>(shard.size());
+  read_in_chunks(context, list_class_columns(context.job->settings), shard, [&](RowRange rows) {
+    classify_chunk(context, rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()),
+                   /*filters_invalid_rows=*/true);
+  });
+  return classes;
 }
 
 Bytes summarize_row_classes(const JobContext& context, RowRange shard) {

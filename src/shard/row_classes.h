@@ -31,6 +31,9 @@ void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint
 // unknown label or treatment throws kRefused without the totals of the other shards. Thread-safe.
 std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, RowRange shard);
 
+// The same, but marks a row with an invalid label, treatment, amount, weight or propensity as filtered.
+std::shared_ptr<const RowClasses> get_valid_row_classes(const JobContext& context, RowRange shard);
+
 // Returns the encoded ClassSummary of `shard`, and leaves its row classes in the cache. Thread-safe.
 Bytes summarize_row_classes(const JobContext& context, RowRange shard);
 

@@ -115,6 +115,32 @@ def test_few_extreme_amounts_hide_no_finding(cluster, tmp_path, scenario):
     check_evaluations(cluster, job_path, evaluation_text)
 
 
+@pytest.mark.parametrize("members", [{}, {"weight_column": "w"}])
+def test_small_groups_with_variable_amounts_hide_no_confounding(cluster, tmp_path, members):
+    random = np.random.default_rng(1)
+    is_large = random.random(200_000) < 0.01
+    rows = create_rows(0.5 + 0.4 * is_large, row_count=len(is_large)).assign(w=1)
+    rows["income"] = is_large * random.integers(1, 5, len(rows))
+    rows["accepted"] = random.normal(20 + 140 * is_large, 10 + 600 * is_large).round(2)
+    check_verdict(cluster, ["run", write_rows(tmp_path, OUTCOME_JOB | members, rows)], 'depends on column "income"')
+
+
+@pytest.mark.parametrize("transformation", [None, "shifted amount", "weights"])
+@pytest.mark.parametrize("exploration_rate", [0.02, 0.05])
+@pytest.mark.parametrize("rows_per_customer", [1, 6])
+def test_tells_greedy_logging_from_customers(cluster, tmp_path, rows_per_customer, exploration_rate, transformation):
+    scores = np.random.default_rng(1).integers(300, 850, 36_000 // rows_per_customer)
+    shares = np.where(scores > 600, 1 - exploration_rate, exploration_rate)
+    rows = create_rows(shares, (scores - 300) / 550, row_count=len(scores)).assign(score=scores)
+    rows = rows.assign(p=np.where(rows.offer, shares, 1 - shares), id=rows.index)
+    rows = rows.loc[rows.index.repeat(rows_per_customer)]
+    job = JOB | {"tree": {"max_depth": 0}}
+    job_path = write_rows(tmp_path, job, rows, transformation, propensity_column="p", check_columns=["id", "score"])
+    expected_text = None if rows_per_customer == 1 else 'column "id" has about 6.0 rows'
+    check_verdict(cluster, ["run", job_path], expected_text)
+    check_evaluations(cluster, job_path, expected_text)
+
+
 def test_refuses_customers_that_share_only_the_size_of_their_amounts(cluster, tmp_path):
     rows, random = create_panel(4), np.random.default_rng(1)
     sizes = random.lognormal(4, 1, ROW_COUNT)[rows.customer_id]
@@ -160,10 +186,16 @@ def test_refuses_declared_subject_on_both_sides_whatever_its_rows(cluster, tmp_p
     check_verdict(cluster, ["evaluate", *arguments, "--independent-rows"], None)
 
 
-def test_refuses_undeclared_customers_on_both_sides_after_a_deletion(cluster, tmp_path):
+@pytest.mark.parametrize("transformation", [None, "amount", "weighted amount"])
+@pytest.mark.parametrize("change", ["deleted row", "missing outcome", "unknown treatment"])
+def test_refuses_undeclared_customers_on_both_sides_after_a_change(cluster, tmp_path, change, transformation):
     rows, policy_path = create_shared_customers(), tmp_path / "policy.json"
-    policy_path.write_text(cluster.compute_policy(write_rows(tmp_path, JOB, rows)))
-    write_rows(tmp_path, JOB, rows[1:])
+    policy_path.write_text(cluster.compute_policy(write_rows(tmp_path, JOB, rows, transformation)))
+    if change == "missing outcome":
+        rows["accepted"] = rows.accepted.where(rows.index > 0)
+    elif change == "unknown treatment":
+        rows.loc[0, "offer"] = 9
+    write_rows(tmp_path, JOB, rows[1:] if change == "deleted row" else rows, transformation)
     arguments = ["evaluate", policy_path, tmp_path / "data", "--filter=holdout == 1"]
     check_verdict(cluster, arguments, "both evaluated rows and training rows")
 
@@ -205,6 +237,25 @@ def test_init_skips_records_of_an_amount(cluster, tmp_path, offset, acceptance_r
     options = ["--outcome=accepted", "--resolution=0.01", *INIT_OPTIONS, *cluster.arguments]
     process = run_command("init", tmp_path / "data", *options)
     assert json.loads(process.stdout)["features"] == ["hint", "income"] and "skipped net: it nearly" in process.stderr
+
+
+@pytest.mark.parametrize("treated_share", [0.5, 0.9])
+@pytest.mark.parametrize("mean_revenue", [100, 2000])
+def test_init_skips_records_of_a_profit_net_of_costs(cluster, tmp_path, treated_share, mean_revenue):
+    rows = create_rows(treated_share, 0.2).drop(columns="holdout")
+    revenues = (rows.accepted * np.random.default_rng(1).normal(mean_revenue, 300, ROW_COUNT)).round(2)
+    write_rows(tmp_path, JOB, rows.assign(has_loan=rows.accepted, revenue=revenues, accepted=revenues - 2 * rows.offer))
+    options = ["--outcome=accepted", "--resolution=0.01", *INIT_OPTIONS, *cluster.arguments]
+    assert json.loads(run_command("init", tmp_path / "data", *options).stdout)["features"] == ["income"]
+
+
+def test_init_keeps_predictor_of_capped_amount(cluster, tmp_path):
+    random = np.random.default_rng(1)
+    rows = create_rows().assign(income=random.lognormal(10, 0.6, ROW_COUNT).round()).drop(columns="holdout")
+    rows["accepted"] = np.minimum(rows.income * random.lognormal(0, 0.3, ROW_COUNT), 100_000).round(2)
+    write_rows(tmp_path, JOB, rows)
+    options = ["--outcome=accepted", "--resolution=0.01", *INIT_OPTIONS, *cluster.arguments]
+    assert json.loads(run_command("init", tmp_path / "data", *options).stdout)["features"] == ["income"]
 
 
 @pytest.mark.parametrize(("base_rate", "row_count"), [(0.15, 400_000), (0.5, 400_000), (0.5, 20_000)])

@@ -42,9 +42,25 @@ def test_refuses_allocation_by_weekday_of_undeclared_text(cluster, tmp_path):
     check_evaluations(cluster, write_rows(tmp_path, JOB, rows), 'column "day"')
 
 
-@mark_as_missed("The last digits of a fraction are not checked")
-def test_refuses_ramp_up_along_last_digits_of_fractions(cluster, tmp_path):
+@pytest.mark.parametrize("transformation", [None, "amount", "weights"])
+@pytest.mark.parametrize("scale", [10**-6, 1 / len(ROW_INDICES)])
+def test_refuses_ramp_up_along_last_digits_of_fractions(cluster, tmp_path, scale, transformation):
+    """The fractional part is a serial number, or the time of day of a spreadsheet's date."""
+    codes = np.random.default_rng(1).integers(1000, 9000, len(ROW_INDICES)) + ROW_INDICES * scale
+    job_path = write_rows(tmp_path, JOB, create_ramp_up().assign(code=codes), transformation)
+    check_evaluations(cluster, job_path, 'column "code"')
+
+
+def test_accepts_true_propensities_along_fractional_parts(cluster, tmp_path):
     codes = np.random.default_rng(1).integers(1000, 9000, len(ROW_INDICES)) + ROW_INDICES / 10**6
+    rows, shares = create_ramp_up().assign(code=codes), 0.1 + 0.8 * ROW_INDICES / len(ROW_INDICES)
+    rows["p"] = np.where(rows.offer, shares, 1 - shares)
+    check_evaluations(cluster, write_rows(tmp_path, JOB, rows, propensity_column="p"), None)
+
+
+@mark_as_missed("Digits that follow random ones in a fraction are not checked")
+def test_refuses_ramp_up_along_digits_after_random_decimals(cluster, tmp_path):
+    codes = np.random.default_rng(1).integers(10**5, 9 * 10**5, len(ROW_INDICES)) / 100 + ROW_INDICES / 10**8
     check_evaluations(cluster, write_rows(tmp_path, JOB, create_ramp_up().assign(code=codes)), 'column "code"')
 
 

@@ -195,10 +195,13 @@ class SumSearch(Search):
         weights = totals[:, :, 2].sum(0) * Fraction(1)
         predicted_means = [compute_mean(group.sum(0)) for group in totals] @ totals[:, :, 2] / weights
         row_variances = []
-        for pooled in totals.sum(1) if "outcome" in self.settings else [totals.sum((0, 1))]:
+        for pooled in [totals.sum((0, 1)), *totals.sum(1)]:
             mean, (a, _, b, c) = compute_mean(pooled), pooled[3:]
             row_variances.append((c - 2 * mean * b + mean**2 * a) / a)
-        variances = self.design_effect * statistics.median_low(row_variances) * totals[:, :, 3].sum(0) / weights**2
+        variance = row_variances[0]
+        if "outcome" in self.settings:
+            variance = min(variance, statistics.median_low(row_variances[1:]))
+        variances = self.design_effect * variance * totals[:, :, 3].sum(0) / weights**2
         return any((predicted_means - predicted_means[0]) ** 2 > variances + variances[0])
 
     def check_balance(self, column_name: str, selected: np.ndarray, total: np.ndarray) -> None:

@@ -13,6 +13,8 @@ namespace {
 // These bound the memory of one table to about 2 MiB.
 constexpr size_t kMaxCounterCount = size_t{1} << 17;
 constexpr size_t kMaxEntryCount = size_t{1} << 14;
+// A flush visits every counter, so a table with room for fewer texts is slower than none.
+constexpr size_t kMinTextEntryCount = 64;
 constexpr size_t kMaxTextBytes = size_t{1} << 19;
 
 constexpr size_t kSlotsPerNumber = 8;
@@ -180,7 +182,7 @@ void CellTally::set_dictionary(std::span<const std::string_view> texts, char dec
 void CellTally::count_new_text(uint32_t index, size_t row) {
   if (codes_[row] == options_.code_count) return;
   const std::string_view text = trim_text(dictionary_[index]);
-  if (is_dictionary_new_ || text.size() > kMaxTextBytes)
+  if (is_dictionary_new_ || max_entry_count_ < kMinTextEntryCount || text.size() > kMaxTextBytes)
     return consumer_.add_text(text, decimal_separator_, list_row_counts(row));
   if (texts_.size() == max_entry_count_ || text_bytes_ + text.size() > kMaxTextBytes) flush_texts();
   texts_.emplace_back(index, text);

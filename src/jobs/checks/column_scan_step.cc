@@ -1,6 +1,7 @@
 #include "jobs/checks/column_scan_step.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "cache/cache.h"
@@ -33,6 +34,12 @@ constexpr size_t kMaxLevelCount = 6;
 // Beyond this many distinct numbers, counting by value is no faster than scan_numbers.
 constexpr size_t kMaxTalliedNumberCount = 1024;
 
+constexpr size_t kMaxFractionCounterCount = size_t{1} << 15;
+constexpr size_t kMinFractionBinCount = 4;
+constexpr size_t kMaxFractionBinCount = 128;
+
+constexpr double kPropensityScale = 1 << 20;
+
 ResultEntries create_entries(uint32_t column_index, ColumnResults results) {
   return {{column_index, std::move(results.effects)}, {kFirstFindingsKey + column_index, std::move(results.findings)}};
 }
@@ -46,9 +53,9 @@ RowCodeLayout get_code_layout(const ColumnScan& scan, bool has_training_rows) {
 
 // Returns the index of each row's treatment and level, or kFilteredRowClass.
 std::shared_ptr<const RowClasses> get_level_classes(const JobContext& context, const ColumnScan& scan, RowRange shard) {
-  auto classes = get_row_classes(context, shard);
+  auto classes = get_valid_row_classes(context, shard);
   if (!scan.amount_ranges) return classes;
-  auto level_classes = std::make_shared<RowClasses>(scan.amount_ranges->list_row_ranges(context, shard));
+  auto level_classes = std::make_shared<RowClasses>(scan.amount_ranges->list_row_ranges(context, shard, *classes));
   const size_t level_count = scan.check.levels.get_level_count();
   std::ranges::transform(*classes, *level_classes, level_classes->begin(), [=](uint8_t row_class, uint8_t level) {
     return row_class == kFilteredRowClass ? row_class : get_class_treatment(row_class) * level_count + level;
@@ -64,6 +71,35 @@ std::string describe_codes(const JobContext& context, const ColumnScan& scan) {
   for (const auto& stratum : scan.check.strata) writer.write_string(stratum.value_or(""));
   for (const CellKey edge : scan.amount_ranges.value_or(AmountRanges()).edges) writer.write_fixed(edge);
   return compute_sha256(writer.take_bytes());
+}
+
+ColumnSummary create_summary(const JobContext& context, const ColumnScan& scan) {
+  ColumnSummary summary{scan.check.create_histogram(context)};
+  if (!scan.is_training) {
+    summary.fraction_histogram.emplace(scan.totals.size(), std::clamp(kMaxFractionCounterCount / scan.totals.size(),
+                                                                      kMinFractionBinCount, kMaxFractionBinCount));
+  }
+  return summary;
+}
+
+// Returns the rows, and the sum of their propensities in units of 1 / kPropensityScale.
+Counters sum_propensities(const JobContext& context, RowRange shard) {
+  const auto classes = get_row_classes(context, shard);
+  const std::optional<std::string>& name = context.job->settings.sums->propensity_column;
+  return sum_chunk_counters(context, shard, {&name.value(), 1}, 2, [&](RowRange rows, Counters& counters) {
+    const auto chunk_classes = std::span(*classes).subspan(rows.begin - shard.begin, rows.size());
+    const OptionalNumberColumn propensities(context, name, rows, chunk_classes);
+    for (size_t row = 0; row < rows.size(); ++row) {
+      if (chunk_classes[row] == kFilteredRowClass) continue;
+      ++counters[0];
+      counters[1] += static_cast<uint64_t>(std::ceil(kPropensityScale * propensities.get_value(row)));
+    }
+  });
+}
+
+bool needs_mean_propensity(const JobContext& context, const ColumnScan& scan) {
+  const Settings& settings = context.job->settings;
+  return settings.sums && settings.sums->propensity_column && scan.mean_propensity == 0;
 }
 
 // Sums one column over all shards of a task, so that its samples fill only once.
@@ -92,7 +128,7 @@ class SummaryBuilder final : public PartialBuilder {
 
  private:
   void read_shard(const std::string& name, RowRange shard) {
-    if (!summary_) summary_ = ColumnSummary{scan_.check.create_histogram(context_)};
+    if (!summary_) summary_ = create_summary(context_, scan_);
     const RowCodeLayout layout = get_code_layout(scan_, scan_.training_context.has_value());
     const auto codes = scan_.get_row_codes(context_, shard, layout.has_training_rows);
     using enum ColumnSummarizer::Cells;
@@ -172,8 +208,10 @@ class ColumnScanStep final : public Step {
 
   [[nodiscard]] StepLayout get_layout() const override {
     StepLayout layout{.phase = "confounding", .progress_begin = progress_.begin, .progress_end = progress_.end};
+    const ColumnSummary summary = create_summary(context_, scan_);
     const uint64_t partial_bytes =
-        scan_.check.create_histogram(context_).estimate_encoded_bytes() +
+        summary.histogram.estimate_encoded_bytes() +
+        (summary.fraction_histogram ? summary.fraction_histogram->estimate_encoded_bytes() : 0) +
         (scan_.training_context ? 2 : 1) * RepetitionSample::kCapacity * DistinctSample::kTypicalEntryBytes;
     for (uint32_t index = 0; index < column_indices_.size(); ++index)
       layout.tiles.push_back({.group_index = index, .partial_bytes = partial_bytes});
@@ -211,6 +249,7 @@ class ColumnScanStep final : public Step {
     check_bins(get_column_name(task.tile_index), bins, findings);
     if (!findings.is_confounded() || context_.job->settings.has_weights()) {
       findings.checked_byte_count = count_checked_bytes(bins, summary, statistics.value_count);
+      check_fractions(bins, summary, findings);
       findings.text_edges = summary.text_sample.list_edges(kCheckedRangeCount);
     }
     return {.entries =
@@ -234,14 +273,14 @@ class ColumnScanStep final : public Step {
   }
 
   [[nodiscard]] ColumnSummary sum_partials(std::span<const ByteView> partials) const {
-    ColumnSummary summary{scan_.check.create_histogram(context_)};
+    ColumnSummary summary = create_summary(context_, scan_);
     for (const ByteView partial : partials) summary.add_encoded_summary(partial);
     return summary;
   }
 
   [[nodiscard]] ColumnFindings check_repetition(const ColumnSummary& summary,
                                                 const RepetitionStatistics& statistics) const {
-    const bool has_units = has_correlated_units(statistics, stratum_agreement_);
+    const bool has_units = has_correlated_units(statistics, stratum_agreement_, scan_.mean_propensity);
     const TreatmentSettings& treatment = context_.job->settings.treatment;
     // The attributes of a subject repeat with it, so only a coarser unit is a finding.
     const bool is_covered =
@@ -249,9 +288,9 @@ class ColumnScanStep final : public Step {
     return {.rows_per_unit = has_units && !is_covered ? statistics.get_rows_per_value() : 0,
             .is_randomization_unit = has_units && has_shared_treatments(statistics, stratum_agreement_.mean),
             // SubjectOverlap looks for declared subjects.
-            .has_training_units =
-                !treatment.subject_column &&
-                has_correlated_units(summary.holdout_sample.compute_statistics(scan_.check.levels), stratum_agreement_),
+            .has_training_units = !treatment.subject_column &&
+                                  has_correlated_units(summary.holdout_sample.compute_statistics(scan_.check.levels),
+                                                       stratum_agreement_, scan_.mean_propensity),
             .has_fractions = summary.forms.fraction_count > 0,
             .has_large_numbers = summary.forms.has_large_numbers()};
   }
@@ -290,6 +329,32 @@ class ColumnScanStep final : public Step {
     }
   }
 
+  // Value bins merge the digits after the decimal point, which may be a serial number or a time of day.
+  void check_fractions(std::span<const KeyBin> bins, ColumnSummary& summary, ColumnFindings& findings) const {
+    if (!summary.fraction_histogram || !summary.histogram.has_merged_keys()) return;
+    std::vector<KeyBin> fraction_bins = summary.fraction_histogram->list_bins();
+    if (fraction_bins.empty()) return;
+    KeyBin other_rows{.counters = Counters(scan_.totals.size())};
+    for (const KeyBin& bin : bins) other_rows.counters = add_counts(std::move(other_rows.counters), bin.counters);
+    for (const KeyBin& bin : fraction_bins)
+      std::ranges::transform(other_rows.counters, bin.counters, other_rows.counters.begin(), std::minus());
+    fraction_bins.insert(fraction_bins.begin(), std::move(other_rows));
+    for (uint32_t stratum_index = 0; stratum_index < scan_.check.strata.size(); ++stratum_index) {
+      const double excess =
+          compute_excess(scan_.check.select_stratum_bins(fraction_bins, stratum_index), findings.is_randomization_unit);
+      if (excess == 0) continue;
+      // Weights may balance these rows, which the byte check decides.
+      if (context_.job->settings.has_weights()) {
+        findings.checked_byte_count = kMaxCheckedByteCount;
+      } else {
+        findings.excess = excess;
+        findings.stratum_index = stratum_index;
+        findings.checked_byte_count = 0;
+      }
+      return;
+    }
+  }
+
   const JobContext& context_;
   const ColumnScan& scan_;
   ProgressRange progress_;
@@ -301,11 +366,16 @@ class ColumnScanStep final : public Step {
 }  // namespace
 
 bool ColumnScan::needs_level_step(const JobContext& context) const {
-  return context.job->settings.has_outcome() && !has_level_totals;
+  return needs_mean_propensity(context, *this) || (context.job->settings.has_outcome() && !has_level_totals);
 }
 
 std::unique_ptr<Step> ColumnScan::create_level_step(const JobContext& context, double progress) const {
   if (!needs_level_step(context)) return nullptr;
+  if (needs_mean_propensity(context, *this)) {
+    return create_cached_step(std::make_unique<CounterStep>("confounding", ProgressRange{progress, progress},
+                                                            std::bind_front(sum_propensities, std::cref(context))),
+                              context, "mean propensity" + compute_row_class_digest(context));
+  }
   if (!amount_ranges) return AmountDistribution::create_step(context, progress);
   const auto count_shard = [this, &context](RowRange shard) {
     Counters counters(totals.size());
@@ -320,6 +390,11 @@ std::unique_ptr<Step> ColumnScan::create_level_step(const JobContext& context, d
 }
 
 void ColumnScan::apply_level_decision(const JobContext& context, const ResultEntries& decision) {
+  if (needs_mean_propensity(context, *this)) {
+    const Counters sums = CounterStep::read_decision(decision);
+    mean_propensity = static_cast<double>(sums[1]) / kPropensityScale / static_cast<double>(sums[0]);
+    return;
+  }
   if (amount_ranges) {
     totals = CounterStep::read_decision(decision);
     has_level_totals = true;

@@ -24,14 +24,16 @@ struct ColumnScan {
   size_t named_count = 0;     // Those and the next ones, which are filter columns or treatment.check_columns.
   Counters totals;            // The evaluated rows by stratum and class, and after the level steps by row code.
   bool is_training = false;   // The groupings are then those of the specification.
-  // Set if its filter is the policy's, and selects valid rows of the input, but none of the evaluated rows.
+  // Set if its filter is the policy's, and selects rows of the input, but none of the evaluated rows.
   std::optional<JobContext> training_context;
   std::string rows_digest;  // Set by identify_rows.
 
   std::optional<AmountRanges> amount_ranges;  // Of check.levels. Only with an outcome.
   bool has_level_totals = false;
+  double mean_propensity = 0;  // Positive once it is computed. Only with propensities.
 
-  // An outcome needs two steps that set its levels and `totals`. They follow the setting of the members above.
+  // An outcome needs two steps that set its levels and `totals`, and propensities one for their mean. They follow the
+  // setting of the members above.
   [[nodiscard]] bool needs_level_step(const JobContext& context) const;
   // Returns null if none is left. `context` and this object must outlive the step.
   [[nodiscard]] std::unique_ptr<Step> create_level_step(const JobContext& context, double progress) const;

@@ -7,6 +7,12 @@
 #include "input/cells/value_text.h"
 
 namespace exactsplit {
+namespace {
+
+// Returns 0 for a whole number, and NaN for a missing or infinite one.
+double get_fraction(double number) { return std::abs(number - std::trunc(number)); }
+
+}  // namespace
 
 Bytes ColumnSummary::encode_summary() {
   ByteWriter writer;
@@ -18,6 +24,7 @@ Bytes ColumnSummary::encode_summary() {
   evaluated_sample.encode_sample(writer);
   holdout_sample.encode_sample(writer);
   text_sample.encode_sample(writer);
+  if (fraction_histogram) writer.write_string(fraction_histogram->encode_histogram());
   return writer.take_bytes();
 }
 
@@ -32,13 +39,15 @@ void ColumnSummary::add_encoded_summary(ByteView encoded) {
   evaluated_sample.add_encoded_sample(reader);
   holdout_sample.add_encoded_sample(reader);
   text_sample.add_encoded_sample(reader);
+  if (fraction_histogram) fraction_histogram->add_encoded_histogram(reader.read_string());
 }
 
-uint64_t ColumnSummarizer::count_key(CellKey key, std::span<const CodeCount> counts) {
+uint64_t ColumnSummarizer::count_key(CellKeyHistogram& histogram, CellKey key,
+                                     std::span<const CodeCount> counts) const {
   uint64_t evaluated_row_count = 0;
   for (const auto [code, row_count] : counts) {
     if (code >= layout_.evaluated_code_count) continue;
-    summary_.histogram.get_counters(key)[code] += row_count;
+    histogram.get_counters(key)[code] += row_count;
     evaluated_row_count += row_count;
   }
   return evaluated_row_count;
@@ -67,13 +76,16 @@ void ColumnSummarizer::describe_number(double number, uint64_t evaluated_row_cou
   CellForms& forms = summary_.forms;
   if (number != 0) (number == std::floor(number) ? forms.integer_count : forms.fraction_count) += evaluated_row_count;
   forms.max_magnitude = std::max(forms.max_magnitude, std::abs(number));
+  if (const double fraction = get_fraction(number); fraction > 0 && summary_.fraction_histogram)
+    count_key(*summary_.fraction_histogram, get_number_key(fraction), counts);
   const uint64_t hash = hash_number(number);
   summary_.bucket_row_counts[hash >> (64 - ScannedNumbers::kBucketBitCount)] += evaluated_row_count;
   if (std::abs(number) < kMinRoundedInteger) sample_value(hash, counts);
 }
 
 void ColumnSummarizer::add_number(double number, std::span<const CodeCount> counts) {
-  if (cells_ == Cells::kAll) return describe_number(number, count_key(get_number_key(number), counts), counts);
+  if (cells_ == Cells::kAll)
+    return describe_number(number, count_key(summary_.histogram, get_number_key(number), counts), counts);
   if (std::abs(number) >= kMinRoundedInteger) sample_value(hash_number(number), counts);
 }
 
@@ -84,7 +96,8 @@ void ColumnSummarizer::add_text(std::string_view text, char decimal_separator, s
     if (is_number && std::abs(*number) >= kMinRoundedInteger) sample_value(compute_checksum(text), counts);
     return;
   }
-  const uint64_t evaluated_row_count = count_key(number ? get_number_key(*number) : get_text_key(text), counts);
+  const uint64_t evaluated_row_count =
+      count_key(summary_.histogram, number ? get_number_key(*number) : get_text_key(text), counts);
   if (is_number) return describe_number(*number, evaluated_row_count, counts);
   const uint64_t hash = compute_checksum(text);
   sample_value(hash, counts);
@@ -95,8 +108,24 @@ void ColumnSummarizer::add_text(std::string_view text, char decimal_separator, s
 
 void ColumnSummarizer::add_time(Timestamp time, std::span<const CodeCount> counts) {
   if (cells_ == Cells::kLargeNumbers) return;
-  count_key(get_time_key(time), counts);
+  count_key(summary_.histogram, get_time_key(time), counts);
   sample_value(mix_bits(~static_cast<uint64_t>(time)), counts);
+}
+
+template <typename Number>
+void ColumnSummarizer::count_fractions(std::span<const Number> numbers, std::span<const uint16_t> codes) {
+  if (!summary_.fraction_histogram) return;
+  // Selects without a branch, because a holdout's rows are unpredictable.
+  ScannedNumbers& selected = *scanned_;
+  size_t row_count = 0;
+  for (size_t row = 0; row < numbers.size(); ++row) {
+    const double fraction = get_fraction(numbers[row]);
+    selected.keys[row_count] = get_number_key(fraction);
+    selected.codes[row_count] = codes[row];
+    row_count += static_cast<size_t>(fraction > 0) * static_cast<size_t>(codes[row] < layout_.evaluated_code_count);
+  }
+  summary_.fraction_histogram->visit_counters({selected.keys.data(), row_count},
+                                              [&](size_t row, uint64_t* counters) { ++counters[selected.codes[row]]; });
 }
 
 void ColumnSummarizer::add_numbers(NumericBatch numbers, std::span<const uint16_t> codes, uint16_t skipped_code) {
@@ -118,6 +147,7 @@ void ColumnSummarizer::add_numbers(NumericBatch numbers, std::span<const uint16_
     const double number = std::visit([row](auto values) -> double { return values[row]; }, numbers);
     sample_value(hash_number(number), {{{codes[row], 1}}});
   }
+  if (scanned.fraction_count > 0) std::visit([&](auto values) { count_fractions(values, codes); }, numbers);
 }
 
 }  // namespace exactsplit

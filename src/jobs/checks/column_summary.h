@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "common/bytes.h"
@@ -33,6 +34,8 @@ struct ColumnSummary {
   RepetitionSample evaluated_sample;
   RepetitionSample holdout_sample;  // Links the training rows to the evaluated rows.
   TextRangeSample text_sample;      // Of the evaluated rows.
+  // The evaluated rows whose number is not whole, by the fractional part of its magnitude. Training has none.
+  std::optional<CellKeyHistogram> fraction_histogram;
 
   Bytes encode_summary();
   void add_encoded_summary(ByteView encoded);
@@ -69,8 +72,10 @@ class ColumnSummarizer final : public TallyConsumer {
 
  private:
   // Returns the number of evaluated rows.
-  uint64_t count_key(CellKey key, std::span<const CodeCount> counts);
-  // Adds a number to everything but the histogram.
+  uint64_t count_key(CellKeyHistogram& histogram, CellKey key, std::span<const CodeCount> counts) const;
+  template <typename Number>
+  void count_fractions(std::span<const Number> numbers, std::span<const uint16_t> codes);
+  // Adds a number to everything but the histogram of values.
   void describe_number(double number, uint64_t evaluated_row_count, std::span<const CodeCount> counts);
   [[nodiscard]] uint64_t get_max_value_hash() const;
   void sample_value(uint64_t hash, std::span<const CodeCount> counts);

@@ -27,8 +27,8 @@ namespace {
 
 constexpr std::string_view kEvaluationOption = "--no-balance-check";
 
-// The rows that pass the policy's filter, and the shards in which a filter cell, or else a label or treatment, is
-// invalid.
+// Some of the rows that pass the policy's filter, if any do, and the shards in which a filter cell is invalid, or else
+// a label, treatment or amount is unreadable.
 enum TrainingCounter : uint8_t { kTrainingRowCount, kFilterFailureCount, kClassFailureCount, kTrainingCounterCount };
 
 Counters count_training_rows(const JobContext& context, RowRange shard) {
@@ -44,7 +44,8 @@ Counters count_training_rows(const JobContext& context, RowRange shard) {
       return false;
     }
   };
-  if (try_count_rows(kClassFailureCount, [&] { return get_row_classes(context, shard); })) return counters;
+  try_count_rows(kClassFailureCount, [&] { return get_valid_row_classes(context, shard); });
+  if (counters[kTrainingRowCount] > 0) return counters;
   try_count_rows(kFilterFailureCount, [&] {
     const auto classes = std::make_shared<RowClasses>(shard.size());
     mark_filtered_rows(context, shard, *classes);

@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <cmath>
 #include <mutex>
+#include <numeric>
 #include <set>
 
 #include "jobs/inspect/cell_key_histogram.h"
-#include "jobs/policy/row_chunks.h"
 #include "jobs/reuse/cached_step.h"
 #include "model/job.h"
 #include "shard/amount_reader.h"
+#include "shard/chunked_read.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -31,11 +32,12 @@ CellKeyHistogram sum_histograms(std::span<const ByteView> partials) {
 CellKey get_amount_key(int64_t amount) { return get_number_key(static_cast<double>(amount)); }
 
 // Calls visit_chunk(rows, classes, amounts) on several threads.
-void visit_amounts(const JobContext& context, RowRange shard, const auto& visit_chunk) {
-  visit_classified_chunks(context, shard, context.job->settings.list_summed_columns(),
-                          [&](RowRange rows, std::span<const uint8_t> classes) {
-                            visit_chunk(rows, classes, read_chunk_amounts(context, rows, classes).amounts);
-                          });
+void visit_amounts(const JobContext& context, RowRange shard, std::span<const uint8_t> shard_classes,
+                   const auto& visit_chunk) {
+  read_in_chunks(context, context.job->settings.list_summed_columns(), shard, [&](RowRange rows) {
+    const auto classes = shard_classes.subspan(rows.begin - shard.begin, rows.size());
+    visit_chunk(rows, classes, read_chunk_amounts(context, rows, classes).amounts);
+  });
 }
 
 class AmountStep final : public SummaryStep {
@@ -46,7 +48,7 @@ class AmountStep final : public SummaryStep {
   Bytes compute_partial(const TileTask& /*task*/, RowRange shard) override {
     std::mutex mutex;
     CellKeyHistogram sum = create_histogram();
-    visit_amounts(context_, shard, [&](RowRange, std::span<const uint8_t> classes, std::span<const int64_t> amounts) {
+    const auto count_chunk = [&](RowRange, std::span<const uint8_t> classes, std::span<const int64_t> amounts) {
       CellKeyHistogram histogram = create_histogram();
       for (size_t row = 0; row < amounts.size(); ++row) {
         if (classes[row] == kFilteredRowClass) continue;
@@ -59,7 +61,8 @@ class AmountStep final : public SummaryStep {
       const Bytes encoded = histogram.encode_histogram();
       const std::scoped_lock lock(mutex);
       sum.add_encoded_histogram(encoded);
-    });
+    };
+    visit_amounts(context_, shard, *get_row_classes(context_, shard), count_chunk);
     return sum.encode_histogram();
   }
 
@@ -73,9 +76,10 @@ class AmountStep final : public SummaryStep {
 
 }  // namespace
 
-std::vector<uint8_t> AmountRanges::list_row_ranges(const JobContext& context, RowRange shard) const {
+std::vector<uint8_t> AmountRanges::list_row_ranges(const JobContext& context, RowRange shard,
+                                                   std::span<const uint8_t> classes) const {
   std::vector<uint8_t> indices(shard.size());
-  visit_amounts(context, shard, [&](RowRange rows, std::span<const uint8_t>, std::span<const int64_t> amounts) {
+  visit_amounts(context, shard, classes, [&](RowRange rows, auto /*classes*/, std::span<const int64_t> amounts) {
     std::ranges::transform(amounts, indices.data() + (rows.begin - shard.begin), [this](int64_t amount) {
       return std::ranges::count_if(edges, [key = get_amount_key(amount)](CellKey edge) { return edge <= key; });
     });
@@ -146,9 +150,27 @@ AmountRanges AmountDistribution::select_ranges(size_t range_count) const {
   return ranges;
 }
 
-AmountRanges AmountDistribution::isolate_mode() const {
-  const auto mode = std::ranges::max_element(bins_, {}, &Bin::row_count);
-  return {{mode->first_key, mode + 1 == bins_.end() ? UINT64_MAX : (mode + 1)->first_key}};
+std::vector<AmountRanges> AmountDistribution::list_labels(size_t treatment_count) const {
+  constexpr double kMinFrequentShare = 0.02;
+  // A rarer greatest amount is a cap, whose rows any good predictor of the amount separates.
+  constexpr double kMinGreatestShare = 0.25;
+  const double row_count = bins_.back().mean_rank + bins_.back().row_count / 2;
+  std::vector<size_t> indices(bins_.size() - (bins_.back().row_count < kMinGreatestShare * row_count ? 1 : 0));
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::stable_sort(indices, std::greater(), [this](size_t index) { return bins_[index].row_count; });
+  const auto isolate_bin = [this](size_t index, AmountRanges& ranges) {
+    ranges.edges.push_back(bins_[index].first_key);
+    ranges.edges.push_back(index + 1 == bins_.size() ? UINT64_MAX : bins_[index + 1].first_key);
+  };
+  AmountRanges mode;
+  isolate_bin(indices.front(), mode);
+  AmountRanges frequent;
+  for (const size_t index : std::span(indices).first(std::min(treatment_count, indices.size()))) {
+    if (bins_[index].row_count >= kMinFrequentShare * row_count) isolate_bin(index, frequent);
+  }
+  if (frequent.edges.size() <= mode.edges.size()) return {select_ranges(2), mode};
+  std::ranges::sort(frequent.edges);
+  return {select_ranges(2), mode, frequent, {{frequent.edges.back()}}};
 }
 
 OutcomeLevels AmountDistribution::compute_levels(const AmountRanges& ranges) const {

@@ -18,9 +18,10 @@ namespace exactsplit {
 struct AmountRanges {
   std::vector<CellKey> edges;  // The first key of each range but the first.
 
-  // Returns the index of the range of each row of `shard`. That of a filtered row is unspecified. Follows the
-  // validation step, and throws as Dataset's reads do.
-  [[nodiscard]] std::vector<uint8_t> list_row_ranges(const JobContext& context, RowRange shard) const;
+  // Returns the index of the range of each row of `shard`. That of a row that `classes` mark as filtered is
+  // unspecified. Throws as Dataset's reads do.
+  [[nodiscard]] std::vector<uint8_t> list_row_ranges(const JobContext& context, RowRange shard,
+                                                     std::span<const uint8_t> classes) const;
 };
 
 class AmountDistribution {
@@ -35,8 +36,10 @@ class AmountDistribution {
   // Returns at most `range_count` ranges. The cuts alternate between the one that explains the most variance of the
   // rows' ranks, which is the first, and of their amounts. So neither frequent nor large amounts get all ranges.
   [[nodiscard]] AmountRanges select_ranges(size_t range_count) const;
-  // Returns three ranges, of which the second has the most frequent amount and those next to it.
-  [[nodiscard]] AmountRanges isolate_mode() const;
+  // Returns up to four labels that a record of the amount may reveal. A row is positive in the ranges
+  // with an odd index. They tell whether its amount is above the median, the most frequent one, one of the frequent
+  // ones, and above all of those. A profit has a frequent amount for each treatment, the negative of its cost.
+  [[nodiscard]] std::vector<AmountRanges> list_labels(size_t treatment_count) const;
   // Returns one level for each of the `ranges` from select_ranges, whose value is linear in the range's mean amount.
   [[nodiscard]] OutcomeLevels compute_levels(const AmountRanges& ranges) const;
 

@@ -96,7 +96,10 @@ void LabelSample::add_encoded_sample(ByteReader& reader) {
 }
 
 std::optional<double> LabelSample::estimate_label_accuracy() const {
-  return std::max(estimate_accuracy(std::span(entries_).first(2)), estimate_accuracy(std::span(entries_).last(2)));
+  std::optional<double> accuracy;
+  for (size_t label = 0; label < entries_.size(); label += 2)
+    accuracy = std::max(accuracy, estimate_accuracy(std::span(entries_).subspan(label, 2)));
+  return accuracy;
 }
 
 std::optional<double> LabelSample::estimate_accuracy(std::span<const std::vector<Entry>> entries) {

@@ -17,7 +17,7 @@ struct LabelSettings;
 struct SampledRow {
   uint32_t offset = 0;    // From the first row of the shard.
   uint64_t priority = 0;  // A hash of the row's index in the input.
-  uint8_t label = 0;      // 0 or 1, or 2 or 3 for a second label, which is sampled on its own.
+  uint8_t label = 0;      // 0 or 1. Each further label of an amount has the next two, and its own sample.
 };
 
 // One column's cells in the kCapacity rows of each label that have the least priorities: a uniform sample that is
@@ -25,7 +25,8 @@ struct SampledRow {
 class LabelSample {
  public:
   static constexpr size_t kCapacity = 512;
-  static constexpr size_t kMaxEncodedBytes = 4 * (2 + kCapacity * 16);
+  static constexpr size_t kMaxLabelValueCount = 8;
+  static constexpr size_t kMaxEncodedBytes = kMaxLabelValueCount * (2 + kCapacity * 16);
 
   // Returns the rows of a shard that may be in the sample, by offset. Rows with an undeclared label are ignored.
   static std::vector<SampledRow> select_rows(const TextColumn& labels, const LabelSettings& settings,
@@ -39,7 +40,7 @@ class LabelSample {
   void add_encoded_sample(ByteReader& reader);
 
   // Returns the balanced accuracy with which one threshold, a table of the values or their presence predicts the
-  // label, or the second label if that is greater. It is near 0.5 for an unrelated column. Returns nothing if both have
+  // label, or the greatest of several labels. It is near 0.5 for an unrelated column. Returns nothing if all have
   // too few rows for an estimate.
   [[nodiscard]] std::optional<double> estimate_label_accuracy() const;
 
@@ -53,7 +54,7 @@ class LabelSample {
 
   static std::optional<double> estimate_accuracy(std::span<const std::vector<Entry>> entries);
 
-  std::array<std::vector<Entry>, 4> entries_;  // By label.
+  std::array<std::vector<Entry>, kMaxLabelValueCount> entries_;  // By label.
 };
 
 }  // namespace exactsplit

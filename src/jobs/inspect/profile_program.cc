@@ -77,18 +77,22 @@ class ProfileStep final : public Step {
           context_.dataset->read_texts(label.column, shard, ignore_filtered_rows(context_, shard, shard)), label,
           shard.begin);
     }
-    // An outcome has two labels: whether it is above its median, and whether it is its mode. A filtered row has none.
+    // A filtered row has no label.
     const auto classes = get_row_classes(context_, shard);
     const auto select_by_range = [&](const AmountRanges& ranges) {
       TextColumn labels{.texts = {label.values[kNegativeLabel], label.values[kPositiveLabel], ""}};
-      for (const uint8_t range : ranges.list_row_ranges(context_, shard))
-        labels.codes.push_back((*classes)[labels.codes.size()] == kFilteredRowClass ? kLabelCount : range == 1);
+      for (const uint8_t range : ranges.list_row_ranges(context_, shard, *classes))
+        labels.codes.push_back((*classes)[labels.codes.size()] == kFilteredRowClass ? kLabelCount : range % 2);
       return LabelSample::select_rows(labels, label, shard.begin);
     };
-    std::vector<SampledRow> rows = select_by_range(distribution_->select_ranges(2));
-    for (SampledRow row : select_by_range(distribution_->isolate_mode())) {
-      row.label += kLabelCount;
-      rows.push_back(row);
+    std::vector<SampledRow> rows;
+    for (uint8_t first_label = 0;
+         const AmountRanges& ranges : distribution_->list_labels(context_.job->settings.get_treatment_count())) {
+      for (SampledRow row : select_by_range(ranges)) {
+        row.label += first_label;
+        rows.push_back(row);
+      }
+      first_label += kLabelCount;
     }
     std::ranges::stable_sort(rows, {}, &SampledRow::offset);
     return rows;

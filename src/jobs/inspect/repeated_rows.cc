@@ -72,7 +72,13 @@ bool has_shared_treatments(const RepetitionStatistics& repetition, double stratu
   return has_excess_agreement(repetition, stratum_agreement, kMinExcessAgreement);
 }
 
-bool has_correlated_units(const RepetitionStatistics& repetition, StratumAgreement stratum_agreement) {
+bool has_correlated_units(const RepetitionStatistics& repetition, StratumAgreement stratum_agreement,
+                          double mean_propensity) {
+  // Two independent rows with equal propensities agree with the probability of their mean logged propensity. If that is
+  // near 1, an excess is never significant, so the rows must also differ at least half as often as expected.
+  if (mean_propensity > 0 && !has_excess_agreement(repetition, mean_propensity, 0) &&
+      2 * (1 - repetition.treatment_agreement) >= 1 - mean_propensity)
+    return false;
   // The second test still has power if one stratum has a single treatment.
   return has_repeated_values(repetition) && repetition.control_value_count >= kMinControlValueCount &&
          repetition.label_z_score >= kMinLabelZScore && repetition.design_effect >= kMinDesignEffect &&

@@ -27,8 +27,9 @@ StratumAgreement compute_stratum_agreement(std::span<const uint64_t> totals, siz
 bool has_shared_treatments(const RepetitionStatistics& repetition, double stratum_agreement);
 
 // Returns whether the rows of a repeated value share their treatment more often than randomized rows can, and also have
-// correlated labels, so that the interval of an uplift is too narrow.
-bool has_correlated_units(const RepetitionStatistics& repetition, StratumAgreement stratum_agreement);
+// correlated labels, so that the interval of an uplift is too narrow. `mean_propensity` is 0 without propensities.
+bool has_correlated_units(const RepetitionStatistics& repetition, StratumAgreement stratum_agreement,
+                          double mean_propensity);
 
 // Returns whether the labels of a column with correlated units need a far greater factor than `design_effect`, that of
 // the declared subjects.

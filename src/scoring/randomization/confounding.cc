@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 #include <string>
-#include <utility>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
@@ -112,12 +111,16 @@ std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_
 bool has_biased_uplift(std::span<const Totals> groups, const Rational& design_effect, bool has_amounts) {
   Totals totals = groups.front();
   for (const Totals& group : groups.subspan(1)) totals = add_totals(totals, group);
-  std::vector<Rational> variances;
-  for (const Totals& group : has_amounts ? groups : std::span(&std::as_const(totals), 1))
-    variances.push_back(compute_variance(pool_treatments(group.sums)));
-  const auto median = variances.begin() + (std::ssize(variances) - 1) / 2;
-  std::nth_element(variances.begin(), median, variances.end());
-  const Rational variance = design_effect * *median;
+  Rational variance = compute_variance(pool_treatments(totals.sums));
+  if (has_amounts) {
+    std::vector<Rational> variances;
+    variances.reserve(groups.size());
+    for (const Totals& group : groups) variances.push_back(compute_variance(pool_treatments(group.sums)));
+    const auto median = variances.begin() + (std::ssize(variances) - 1) / 2;
+    std::nth_element(variances.begin(), median, variances.end());
+    variance = std::min(variance, *median);
+  }
+  variance *= design_effect;
   const auto compute_mean_variance = [&](uint32_t treatment) -> Rational {
     const TreatmentSums& sums = totals.sums[treatment];
     return variance * compute_mean(sums.squared_weight, sums.weight) / convert_to_integer(sums.weight);

@@ -31,8 +31,8 @@ std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_
 // Returns whether the treatments' distributions over `groups` move an uplift by more than its standard error. Each
 // group has rows and their sums. Treatments without rows are ignored, and the control must have
 // some.
-// If `has_amounts`, of which a few may be extreme, that error uses the groups' median variance instead of the total
-// one.
+// If `has_amounts`, of which a few may be extreme, that error uses the groups' median variance if it is below the
+// total one.
 bool has_biased_uplift(std::span<const Totals> groups, const Rational& design_effect, bool has_amounts = false);
 
 // Returns the excess of `groups`, which are level counts, if it is positive and has_biased_uplift. Groups and

@@ -17,13 +17,16 @@ constexpr RowCodeLayout kLayout{.class_count = 4, .evaluated_code_count = 8, .ha
 // The histogram's encoding has its bins in the order of their first rows.
 std::pair<Bytes, std::vector<std::vector<uint64_t>>> describe_summary(ColumnSummary summary) {
   std::vector<std::vector<uint64_t>> bins;
-  for (const KeyBin& bin : summary.histogram.list_bins()) bins.emplace_back(bin.counters).push_back(bin.first_key);
-  summary.histogram = CellKeyHistogram(1, 4);
+  for (CellKeyHistogram* histogram : {&summary.histogram, &summary.fraction_histogram.value()}) {
+    for (const KeyBin& bin : histogram->list_bins()) bins.emplace_back(bin.counters).push_back(bin.first_key);
+    *histogram = CellKeyHistogram(1, 4);
+  }
   return {summary.encode_summary(), bins};
 }
 
 auto summarize_cells(const auto& add_cells) {
   ColumnSummary summary{CellKeyHistogram(kLayout.evaluated_code_count, CellKeyHistogram::kMaxBinCount)};
+  summary.fraction_histogram = summary.histogram;
   ColumnSummarizer summarizer(summary, kLayout, ColumnSummarizer::Cells::kAll, /*is_declared_text=*/false);
   add_cells(summarizer);
   return describe_summary(std::move(summary));
@@ -73,6 +76,27 @@ TEST(ColumnSummaryTest, SumsTalliedAndScannedNumbersAsSingleRows) {
     check_numbers<float>(value_count);
     check_numbers<double>(value_count);
   }
+}
+
+// One entry would have over 1 MiB.
+TEST(ColumnSummaryTest, TallyKeepsNoTextsWithManyWeightedCodes) {
+  struct TextCounter final : TallyConsumer {
+    void add_number(double /*number*/, std::span<const CodeCount> /*counts*/) override {}
+    void add_time(Timestamp /*time*/, std::span<const CodeCount> /*counts*/) override {}
+    void add_text(std::string_view /*text*/, char /*separator*/, std::span<const CodeCount> counts) override {
+      row_count += counts.front().row_count;
+    }
+    uint64_t row_count = 0;
+  } counter;
+  const std::vector<std::string_view> dictionary = {"a", "b", "c"};
+  const std::vector<uint32_t> indices = {0, 1, 2, 0, 1, 2};
+  const std::vector<uint16_t> codes(indices.size(), 7);
+  const std::vector<uint32_t> weights(indices.size(), 256);
+  CellTally tally(counter, {.code_count = 1 << 15, .has_weights = true});
+  tally.set_rows(codes, weights);
+  tally.set_dictionary(dictionary, '.');
+  tally.append_indices(indices);
+  EXPECT_EQ(counter.row_count, indices.size());
 }
 
 TEST(ColumnSummaryTest, SumsTalliedTextsAsSingleRowsWhenDictionaryExceedsTable) {
