@@ -13,3 +13,6 @@ or a passing read error. Reading all tokens at each listing costs a request for 
 **Test.** `tests/integration/test_token_revocation.py`. It also covers expiry during the body.
 
 **Cost.** A token's request with a body is authorized twice, usually from the worker's table. While any token is unreadable, revoking a mistyped name succeeds, with a warning.
+
+A second tester found that a misspelled name now succeeds while any token is unreadable. No worker can tell whether that token has the name, so `revoke` says that no readable one has it
+(`test_revocation_reports_a_name_that_no_readable_token_has`).

@@ -55,3 +55,21 @@ def test_inventory_waits_for_the_upgrade_of_a_holder(deployment, tmp_path):
     deployment.start_worker("--data-directory", tmp_path, program=EARLIER_PROGRAM)
     response = deployment.start_worker().send_request("POST", "/v1/inventories", {"job": job})
     assert response.status == 503 and "finish the upgrade" in response.document["error"]
+
+
+@pytest.mark.parametrize("reader_version", [4, 5, 6])
+@pytest.mark.parametrize("name", ["amounts", "budget"])
+def test_running_earlier_workers_do_not_harm_the_job(deployment, tmp_path, name, reader_version):
+    job = write_case(tmp_path, name, reader_version=reader_version)
+    acceptor, _ = (deployment.start_worker() for _ in range(2))
+    expected = acceptor.run_job(job)
+    earlier_workers = [deployment.start_worker(program=EARLIER_PROGRAM) for _ in range(2)]
+    api_path = acceptor.submit_job(job, worker_count=4)
+    for worker in (earlier_workers[0], acceptor):
+        assert worker.wait_for_result(api_path) == expected
+
+
+def test_earlier_client_refuses_policy_of_later_format(deployment, tmp_path):
+    (path := tmp_path / "policy.json").write_bytes(deployment.start_worker().run_job(write_case(tmp_path, "budget")))
+    process = run_program(deployment, EARLIER_PROGRAM, "show", path)
+    assert process.returncode == 2 and "$.format" in process.stderr, process.stderr

@@ -88,3 +88,9 @@ def test_prepared_drop_escapes_the_control_characters_of_an_output(deployment, w
     deployment.read_output("prepare", job_path, "--output", output, "--cluster", worker.address)
     error = run_command("prepared", "drop", "all", "--cluster", worker.address, env=deployment.environment).stderr
     assert "né" in error and not set(CONTROL_CHARACTERS) & set(error)
+
+
+def test_revocation_reports_a_name_that_no_readable_token_has(deployment, worker):
+    corrupt_token(deployment, create_user(deployment, worker, "alice", "reader", ["/data"]))
+    arguments = ["token", "revoke", "alcie", "--cluster", deployment.start_worker().address]
+    assert 'no readable token has name="alcie"' in run_command(*arguments, env=deployment.environment).stderr

@@ -88,7 +88,8 @@ void check_policy_against_store(ClusterClient& client, const Policy& policy) {
     if (evidence.has_hidden_manifest && evidence.entries.empty()) {
       throw_refused(
           "cannot check the policy for edits: no job in the store computed it, and the token may not read its "
-          "manifest={}; import that manifest with this token",
+          "manifest={}; import that manifest with this token, or for a reader with the token of an analyst whose jobs "
+          "it sees",
           policy.manifest);
     }
   });

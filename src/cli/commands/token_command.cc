@@ -70,8 +70,13 @@ void list_tokens(const TokenOptions& options) {
 void revoke_tokens(const TokenOptions& options) {
   nlohmann::json body{{"name", options.name}};
   if (!options.id.empty()) body["id"] = options.id;
-  print_tokens(options, ClusterClient(options.cluster)
-                            .request_json({.method = "POST", .path = "/v1/tokens/revoke", .body = body.dump()}));
+  // On a full S3 store, the worker frees space only after its first write has timed out.
+  const auto response = nlohmann::json::parse(
+      ClusterClient(options.cluster)
+          .send_long_request({.method = "POST", .path = "/v1/tokens/revoke", .body = body.dump()}));
+  print_tokens(options, response);
+  if (response.at("tokens").empty())
+    fmt::println(stderr, "warning: no readable token has name={:?}; check its spelling", options.name);
 }
 
 }  // namespace
