@@ -1,0 +1,100 @@
+"""Known bugs: one holder's stalled disk is taken for absent local:// files, and ends the transfer of blocks."""
+
+import json
+import time
+from pathlib import Path
+
+import pytest
+from deployment import Deployment, replace_input
+from support.program import wait_until
+from test_absent_input import FAST_TIMEOUTS, pin_files
+
+WORKER_COUNT, FEATURE_COUNT = 4, 128
+PARAMETERS = {"row_group_width": WORKER_COUNT}
+
+
+class HolderCluster:
+    """Workers in one row group, each with its own file and cache directory, and a job that cites a manifest."""
+
+    def __init__(self, deployment, file_faults, disk_limit="256MiB"):
+        self.deployment, self.file_faults, self.disk_limit = deployment, file_faults, disk_limit
+        deployment.memory_limit = "256MiB"
+        job = deployment.generate_job("--files", WORKER_COUNT, row_count=150_000, feature_count=FEATURE_COUNT)
+        paths = sorted(Path(job["input"]["paths"][0]).iterdir())
+        self.input_bytes = sum(path.stat().st_size for path in paths)
+        for index, path in enumerate(paths):
+            for name in (f"data{index}", f"cache{index}"):
+                (deployment.directory / name).mkdir()
+            path.rename(deployment.directory / f"data{index}" / path.name)
+        self.start_workers()
+        sample_job = deployment.generate_job("--job-only", row_count=20_000, feature_count=FEATURE_COUNT)
+        manifest = self.workers[0].run_job(sample_job, kind="freeze").decode().strip()
+        self.job = pin_files(self.workers[0], replace_input(job, paths=["local://"]))
+        self.job |= {"manifest": manifest, "tree": job["tree"] | {"max_depth": 1}}
+
+    def start_workers(self):
+        self.workers = []
+        for index in range(WORKER_COUNT):
+            options = ["--data-directory", self.deployment.directory / f"data{index}", *FAST_TIMEOUTS]
+            options += ["--cache-directory", self.deployment.directory / f"cache{index}"]
+            options += ["--disk-limit", self.disk_limit]
+            self.workers.append(self.deployment.start_worker(*options, launcher=self.file_faults.launcher))
+        wait_until(lambda: len(self.workers[0].list_worker_addresses()) == WORKER_COUNT)
+
+    def submit_job(self, kind, parameters=PARAMETERS, **members):
+        return self.workers[0].submit_job(
+            self.job | members, kind=kind, parameters=parameters, worker_count=WORKER_COUNT
+        )
+
+    def submit_during_stall(self, kind, path_pattern, stall_seconds):
+        with self.file_faults.enable_fault("blocked_read", path_pattern):
+            job_path = self.submit_job(kind)
+            self.file_faults.wait_for_injection("blocked_read")
+            time.sleep(stall_seconds)
+        return job_path
+
+    def wait_for_report(self, job_path):
+        self.workers[0].wait_for_result(job_path)
+        return self.workers[0].request_document(job_path + "/report")
+
+    def prepare_with_stalled_holder(self):
+        """The blocks of the first features exist, so the stall begins with the others. Returns the job's path."""
+        self.wait_for_report(self.submit_job("prepare", features=self.job["features"][: FEATURE_COUNT // 2]))
+        return self.submit_during_stall("prepare", "*/data2/*", stall_seconds=7)  # 14 failure timeouts.
+
+
+@pytest.mark.xfail(strict=False, reason="without a reply of the holder, a member opens the holder's file itself")
+def test_preparation_waits_for_holder_with_stalled_input(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        cluster = HolderCluster(deployment, file_faults)
+        report = cluster.wait_for_report(cluster.prepare_with_stalled_holder())
+        assert not [plan["reason"] for plan in report["plans"] if "No such file" in plan["reason"]]
+        assert report["block_bytes_sent"] > 0
+
+
+@pytest.mark.xfail(strict=False, reason="the stall leaves blocks in two layouts, of which a search uses one")
+def test_search_after_stalled_preparation_reads_only_unstored_features(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        cluster = HolderCluster(deployment, file_faults, disk_limit="8MiB")
+        summary = json.loads(cluster.workers[0].wait_for_result(cluster.prepare_with_stalled_holder()))
+        for worker in cluster.workers:  # The blocks of a large input are only on the disks.
+            worker.stop_process()
+        cluster.start_workers()
+        input_bytes_read = cluster.wait_for_report(cluster.submit_job("train", parameters={}))["input_bytes_read"]
+        # The input has about 3 bytes for each byte of blocks.
+        assert input_bytes_read <= 4 * summary["unstored_bytes"] + 0.1 * cluster.input_bytes
+
+
+@pytest.mark.xfail(strict=False, reason="a block whose read has timed out is not requested from the file's holder")
+def test_stalled_cache_disk_costs_only_its_own_blocks(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        cluster = HolderCluster(deployment, file_faults)
+        cluster.wait_for_report(cluster.submit_job("prepare"))
+        for worker in cluster.workers:
+            worker.stop_process()
+        cluster.start_workers()
+        with file_faults.enable_fault("uncached_file", "*/cache2/*.blocks"):
+            job_path = cluster.submit_during_stall("train", "*/cache2/*.blocks", stall_seconds=12)
+            report = cluster.wait_for_report(job_path)
+        assert not [plan["reason"] for plan in report["plans"] if "No such file" in plan["reason"]]
+        assert report["input_bytes_read"] <= 1.5 * cluster.input_bytes / WORKER_COUNT

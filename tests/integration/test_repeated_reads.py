@@ -1,0 +1,129 @@
+"""Known bugs: input that exceeds the caches is read again for each column, or in one request for each."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+from deployment import Deployment, replace_input
+from s3_fault_proxy import run_fault_proxy
+from s3_servers import BUCKET
+from support.program import wait_until
+from worker_usage import has_job_ended
+
+MAX_CSV_READ_COUNT = 10
+SMALL_DISK = ("--disk-limit", "8MiB")
+
+
+def start_small_worker(deployment, *options, limit_mib=64):
+    deployment.memory_limit = f"{limit_mib}MiB"
+    (cache_directory := deployment.directory / f"cache{deployment.worker_count}").mkdir()
+    return deployment.start_worker("--cache-directory", cache_directory, *options)
+
+
+def write_csv_job(directory):
+    """Returns the file's path, and a job whose parsed columns exceed a small worker's memory and SMALL_DISK."""
+    row_count, random = 200_000, np.random.default_rng(1)
+    columns = {f"x{index}": random.normal(size=row_count).round(4) for index in range(30)}
+    path = directory / "rows.csv"
+    pyarrow.csv.write_csv(pa.table(columns | {"y": random.integers(0, 2, row_count)}), path)
+    job = {"input": {"paths": [str(path)]}, "label": {"column": "y"}, "features": list(columns), "max_bins": 64}
+    return path, job | {"tree": {"max_depth": 1}}
+
+
+def count_read_bytes(worker, job_path):
+    """Returns 0 for a job that is refused with a limit to raise."""
+    status = worker.wait_for_outcome(job_path)
+    if status["state"] == "refused" and "-limit" in status["error"]:
+        return 0
+    assert status["state"] == "succeeded", status
+    return worker.request_document(job_path + "/report")["input_bytes_read"]
+
+
+def record_response_sizes(proxy):
+    """Returns a list that gets the size of each response to a GET request."""
+    sizes = []
+
+    def serve_request(handler):
+        response = handler.fetch_response()
+        if handler.operation == "GET":
+            sizes.append(len(response))
+        handler.wfile.write(response)
+
+    proxy.serve_request = serve_request
+    return sizes
+
+
+@pytest.mark.xfail(strict=True, reason="a block is parsed for one group of columns, and the others are discarded")
+def test_csv_beyond_memory_and_disk_is_read_few_times(tmp_path):
+    path, job = write_csv_job(tmp_path)
+    with Deployment(tmp_path) as deployment:
+        worker = start_small_worker(deployment, *SMALL_DISK)
+        read_count = count_read_bytes(worker, worker.submit_job(job)) / path.stat().st_size
+        assert read_count <= MAX_CSV_READ_COUNT
+
+
+@pytest.mark.xfail(strict=True, reason="each parse of a block downloads it again")
+def test_csv_object_beyond_memory_and_disk_is_downloaded_few_times(tmp_path):
+    path, job = write_csv_job(tmp_path)
+    with run_fault_proxy(tmp_path, uses_tls=True) as proxy, Deployment(tmp_path, None, proxy.variables) as deployment:
+        proxy.put_object(path.name, path.read_bytes())
+        sizes = record_response_sizes(proxy)
+        worker = start_small_worker(deployment, *SMALL_DISK)
+        job_path = worker.submit_job(replace_input(job, paths=[f"s3://{BUCKET}/{path.name}"]))
+        max_bytes = MAX_CSV_READ_COUNT * path.stat().st_size
+        wait_until(lambda: sum(sizes) > max_bytes or has_job_ended(worker, job_path))
+        download_count = sum(sizes) / path.stat().st_size
+        assert download_count <= MAX_CSV_READ_COUNT
+        assert count_read_bytes(worker, job_path) <= max_bytes
+
+
+@pytest.mark.xfail(strict=True, reason="only the footers of shared files are stored")
+def test_footers_of_local_files_beyond_cache_are_read_few_times(tmp_path):
+    file_count, placeholder = 1200, b"value_xxxx"
+    columns = {f"x{index}": [0.5, 1.5] for index in range(1000)}
+    table, stream = pa.table(columns | {"y": [0, 1], "name": [placeholder.decode()] * 2}), pa.BufferOutputStream()
+    pq.write_table(table, stream, compression="none", store_schema=False, write_statistics=["name"])
+    content = stream.getvalue().to_pybytes()
+    (tmp_path / "data").mkdir()
+    for index in range(file_count):
+        (tmp_path / f"data/{index}.parquet").write_bytes(content.replace(placeholder, b"value_%04d" % index))
+    job = {"input": {"paths": ["local://"], "expected_row_count": 2 * file_count}, "label": {"column": "y"}}
+    job |= {"features": list(columns)[:6], "tree": {"max_depth": 1}}
+    with Deployment(tmp_path) as deployment:
+        worker = start_small_worker(deployment, "--data-directory", tmp_path / "data")
+        job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+        read_count = count_read_bytes(worker, worker.submit_job(job)) / (file_count * len(content))
+        assert read_count <= 4
+
+
+@pytest.mark.xfail(strict=False, reason="only a search reads stripe by stripe")
+@pytest.mark.parametrize(("command", "limit_mib"), [("prepare", 64), ("manifest freeze", 64), ("evaluate", 112)])
+def test_requests_for_each_object_do_not_grow_with_object_count(tmp_path, command, limit_mib):
+    file_counts = (4, 48)
+    with run_fault_proxy(tmp_path, uses_tls=True) as proxy, Deployment(tmp_path, None, proxy.variables) as deployment:
+        job = deployment.generate_job("--files", file_counts[1], row_count=4000 * file_counts[1], feature_count=64)
+        paths = sorted(Path(job["input"]["paths"][0]).iterdir())
+        job["max_bins"] = 64
+        training_job = job | deployment.generate_job("--job-only", "--seed", 9, row_count=20_000, feature_count=64)
+        worker = deployment.start_worker()
+        (policy_path := tmp_path / "policy.json").write_bytes(worker.run_job(training_job))
+        if command == "prepare":
+            job["manifest"] = worker.run_job(training_job, kind="freeze").decode().strip()
+            del job["max_bins"]
+        sizes, request_counts = record_response_sizes(proxy), []
+        for file_count in file_counts:
+            for path in paths[:file_count]:
+                proxy.put_object(f"files{file_count}/{path.name}", path.read_bytes())
+            uri = f"s3://{BUCKET}/files{file_count}"
+            (job_path := tmp_path / "job.json").write_text(json.dumps(job | {"input": {"paths": [uri]}}))
+            worker.stop_process()
+            worker = start_small_worker(deployment, limit_mib=limit_mib)
+            arguments = [policy_path, uri] if command == "evaluate" else [job_path]
+            sizes.clear()
+            deployment.read_output(*command.split(), *arguments, "--cluster", worker.address)
+            request_counts.append(len(sizes) / file_count)
+        assert request_counts[1] <= 2 * request_counts[0]

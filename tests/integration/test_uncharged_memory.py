@@ -1,0 +1,112 @@
+"""Known bugs: memory that no reservation covers takes a worker beyond --memory-limit."""
+
+import json
+import shutil
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from delta_logs import TYPE_NAMES, DeltaLog, create_metadata
+from deployment import Deployment
+from support.jobs import create_job, create_table
+from test_input_memory import create_parquet_job, create_texts
+from worker_usage import assert_job_fits
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        yield deployment
+
+
+@pytest.mark.xfail(strict=False, reason="each thread keeps 2 bytes for each column and summed row of a shard")
+def test_sums_of_amounts_are_charged(deployment):
+    deployment.thread_count = 4
+    job = deployment.generate_job("--job-only", "--treatments", 8, row_count=100_000, feature_count=64)
+    manifest = deployment.start_worker("--pool", "freezing").run_job(job, kind="freeze").decode().strip()
+    job = deployment.generate_job("--job-only", "--treatments", 8, row_count=24_000_000, feature_count=64)
+    job = {key: job[key] for key in ("input", "treatment", "features")}
+    job |= {"manifest": manifest, "tree": {"criterion": "euclidean", "max_depth": 1}}
+    job["outcome"] = {"column": "uplift_score", "resolution": "0.000001"}
+    assert_job_fits(deployment, 512, job)
+
+
+@pytest.mark.xfail(strict=True, reason="each node of the policy repeats its stratum's text")
+def test_texts_of_strata_are_charged(deployment):
+    row_count, stratum_count, text_length = 100_000, 64, 10_000
+    random = np.random.default_rng(1)
+    texts = create_texts(np.arange(stratum_count), text_length)
+    columns = {name: random.normal(size=row_count) for name in ("x0", "x1")}
+    columns |= {name: random.integers(0, 2, row_count) for name in ("offer", "y")}
+    columns["campaign"] = pa.DictionaryArray.from_arrays(random.integers(0, stratum_count, row_count, "int32"), texts)
+    members = {
+        "features": ["x0", "x1"],
+        "max_bins": 64,
+        "min_treatment_rows": 1,
+        "treatment": {"column": "offer", "values": [0, 1], "strata": "campaign"},
+        "tree": {"max_depth": 8, "criterion": "euclidean", "min_leaf_rows": 10},
+    }
+    assert_job_fits(deployment, 128, create_parquet_job(deployment, columns, members, store_schema=False))
+
+
+@pytest.mark.xfail(strict=False, reason="the reservation for a footer does not grow with its size")
+def test_parquet_footer_is_charged(deployment, tmp_path):
+    row_count, row_group_size = 2000, 12
+    columns = {f"x{index}": np.arange(row_count, dtype="int16") for index in range(2000)}
+    path = tmp_path / "rows.parquet"
+    pq.write_table(pa.table(columns | {"y": np.arange(row_count) % 2}), path, row_group_size, compression="none")
+    job = {"input": {"paths": [str(path)]}, "label": {"column": "y"}, "features": ["x0"], "tree": {"max_depth": 1}}
+    assert_job_fits(deployment, 64, job)
+
+
+def write_checkpoint(log, actions):
+    """Writes the checkpoint of the log's last version."""
+    text_map = pa.map_(pa.string(), pa.string())
+    add_fields = {"path": pa.string(), "partitionValues": text_map, "size": pa.int64(), "stats": pa.string()}
+    metadata_fields = {"id": pa.string(), "format": pa.struct({"provider": pa.string()}), "schemaString": pa.string()}
+    metadata_fields |= {"partitionColumns": pa.list_(pa.string()), "configuration": text_map}
+    schema = {
+        "add": pa.struct(add_fields),
+        "metaData": pa.struct(metadata_fields),
+        "protocol": pa.struct({"minReaderVersion": pa.int32(), "minWriterVersion": pa.int32()}),
+    }
+    path = log.get_commit_path(log.version).with_suffix(".checkpoint.parquet")
+    pq.write_table(pa.Table.from_pylist(actions, pa.schema(schema)), path, write_batch_size=16)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing is reserved for the statistics of a checkpoint")
+def test_delta_checkpoint_is_charged(deployment, tmp_path):
+    names = [f"added_{index}" for index in range(1000)]
+    log = DeltaLog(tmp_path / "table")
+    actions = [{"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}}]
+    actions.append(create_metadata(TYPE_NAMES | dict.fromkeys(names, "double")))
+    for index in range(1000):
+        action = log.write_file(f"part{index}.parquet", create_table(10, seed=index))
+        bounds = dict.fromkeys(names, index + 1 / 3)
+        action["add"]["stats"] = json.dumps({"numRecords": 10, "minValues": bounds, "maxValues": bounds})
+        actions.append(action)
+    log.commit_actions(*actions)
+    write_checkpoint(log, actions)
+    assert_job_fits(deployment, 96, create_job(input={"paths": [str(log.directory)]}))
+
+
+@pytest.mark.xfail(strict=False, reason="each member uploads all earlier blocks again, and a search fetches them all")
+def test_repeated_preparation_multiplies_neither_output_nor_memory(deployment, tmp_path):
+    worker_counts = [2, 3, 4, 5]
+    job = deployment.generate_job("--files", 1, row_count=260_000, feature_count=8)
+    job_path, cache_directory = tmp_path / "job.json", tmp_path / "cache"
+
+    def run_on_new_workers(*arguments):
+        shutil.rmtree(cache_directory, ignore_errors=True)
+        cache_directory.mkdir()
+        job_path.write_text(json.dumps(job))
+        options = ["--store", deployment.store, "--cache-directory", cache_directory, "--threads", 1]
+        return deployment.read_output(*arguments, job_path, *options, "--memory-limit", "256MiB")
+
+    job["manifest"] = run_on_new_workers("manifest", "freeze").strip()
+    arguments = ["prepare", "--output", tmp_path / "blocks", "--json", "--workers"]
+    summaries = [json.loads(run_on_new_workers(*arguments, count)) for count in worker_counts]
+    output_bytes = sum(path.stat().st_size for path in (tmp_path / "blocks").rglob("*") if path.is_file())
+    assert output_bytes <= 3 * len(worker_counts) * summaries[0]["size_bytes"]
+    assert_job_fits(deployment, 96, job)
