@@ -163,8 +163,67 @@ def test_five_limits_on_64_leaves_are_solved(cluster, unsolved_job_path):
     assert json.loads(cluster.compute_policy(unsolved_job_path))["allocation"]["gap"] == "0"
 
 
-@pytest.mark.xfail(strict=True, reason="equal values for each unit of usage leave too many states")
-def test_one_limit_is_solved_if_all_leaves_have_the_same_uplift(cluster, tmp_path):
-    limits = [{"costs": {"a": 2}, "max_cost": 60_001}]
-    job_path = write_deep_budget_job(tmp_path, limits, ["control", "a"], is_uplift_constant=True)
-    assert json.loads(cluster.compute_policy(job_path))["allocation"]["gap"] == "0"
+@pytest.mark.parametrize("costs", [{"a": 2}, {"a": 7, "b": 7}])
+def test_one_limit_is_solved_if_all_leaves_have_the_same_uplift(cluster, tmp_path, costs):
+    limits = [{"costs": costs, "max_cost": 60_001}]
+    job_path = write_deep_budget_job(tmp_path, limits, ["control", *costs], is_uplift_constant=True)
+    assert (policy := cluster.compute_policy(job_path)) == run_reference(job_path)
+    allocation = json.loads(policy)["allocation"]
+    assert (allocation["value"], allocation["gap"]) == (str(60_001 // costs["a"]), "0")
+
+
+def write_fee_job(directory, fees):
+    """Each offer earns its fee in every row, and costs 25 or 8. The tree has 4 leaves with 200 scores."""
+    random, row_count = np.random.default_rng(1), 100_000
+    grades, scores, offers = (random.integers(0, count, row_count) for count in (4, 200, 3))
+    columns = {"grade": grades, "score": scores, "offer": np.array(list(COSTS))[offers]}
+    splits = [
+        {"node": node, "feature": "grade", "threshold": edge, "missing": "left"}
+        for node, edge in [(1, 1), (2, 0), (3, 2)]
+    ]
+    job = {"outcome": {"column": "fee", "resolution": "0.01"}, "treatment": {"column": "offer", "values": list(COSTS)}}
+    constraints = {"score": "score", "select": "above", "limits": [{"costs": COSTS, "max_cost": 900_000}]}
+    job |= {"features": ["grade"], "tree": {"max_depth": 2, "fixed_splits": splits}, "constraints": constraints}
+    return write_job(directory, job, [pa.table(columns | {"fee": np.array([0, *fees])[offers]})])
+
+
+def test_one_limit_is_solved_if_each_offer_earns_a_multiple_of_its_cost(cluster, tmp_path):
+    job_path = write_fee_job(tmp_path, [27.5, 8.8])
+    assert (policy := cluster.compute_policy(job_path)) == run_reference(job_path)
+    allocation = json.loads(policy)["allocation"]
+    assert (allocation["value"], allocation["gap"]) == ("990000", "0")
+
+
+@pytest.mark.xfail(strict=True, reason="the limit lies between the sizes of 32 and 33 leaves, which no bound uses")
+def test_one_limit_is_solved_if_64_whole_leaves_have_similar_sizes_and_the_same_uplift(cluster, tmp_path):
+    job_path = write_deep_budget_job(tmp_path, [{"costs": {"a": 1}, "max_cost": 32_500_000}], ["control", "a"])
+    grades, is_treated = np.divmod(np.arange(64_000) % 128, 2)
+    weights = np.random.default_rng(0).uniform(990, 1010, 64)[grades] + np.random.default_rng(1).random(64_000)
+    columns = {
+        "grade": grades,
+        "offer": np.where(is_treated, "a", "control"),
+        "accepted": is_treated,
+        "weight": weights,
+    }
+    job = json.loads(job_path.read_text()) | {"weight_column": "weight"}
+    job["constraints"] = {"limits": job["constraints"]["limits"]}
+    assert json.loads(cluster.compute_policy(write_job(tmp_path, job, [pa.table(columns)])))["allocation"]["gap"] == "0"
+
+
+def test_selection_of_the_optimum_is_refused_if_its_treatments_are_imbalanced(cluster, tmp_path):
+    """The limit selects the highest scores, where the offer was more frequent in one leaf and less so in the other."""
+    random, row_count = np.random.default_rng(0), 40_000
+    grades, scores = random.integers(0, 2, row_count), random.integers(0, 10, row_count)
+    tree = {"max_depth": 1, "fixed_splits": [{"node": 1, "feature": "grade", "threshold": 0, "missing": "left"}]}
+    constraints = {"score": "score", "select": "above", "limits": [{"treatments": ["a"], "max_share": "0.11"}]}
+    job = create_job(features=["grade"], categorical=None, tree=tree, cutoffs=None, constraints=constraints)
+    job["treatment"] = {"column": "offer", "values": ["control", "a"]}
+    for shift in (0, 0.2):
+        is_treated = random.random(row_count) < 0.5 + (scores == 9) * (2 * grades - 1) * shift
+        labels = random.random(row_count) < 0.1 + is_treated * (scores == 9) * 0.5
+        columns = {"grade": grades, "score": scores, "offer": np.where(is_treated, "a", "control")}
+        job_path = write_job(tmp_path / str(shift), job, [pa.table(columns | {"accepted": labels.astype(int)})])
+        if shift:
+            assert 'treatment assignment depends on column "score"' in cluster.read_refusal(job_path)
+        else:
+            assert json.loads(cluster.compute_policy(job_path))["allocation"]["gap"] == "0"

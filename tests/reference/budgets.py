@@ -94,7 +94,8 @@ class Leaf:
         for index, threshold, rows in self.iterate_decisions(constraints, group_count):
             totals, size = search.count_rows(rows), self.compute_size(rows)
             uplift = index and search.compute_mean_payoff(totals, index) - search.compute_mean_payoff(totals, 0)
-            numbers = [Fraction(float(size * uplift))]
+            is_exact = search.format_version >= 3 and 10**9 % Fraction(uplift).denominator == 0
+            numbers = [Fraction(size * uplift if is_exact else float(size * uplift))]
             record = {"node": self.node["id"], "treatment": names[index], "threshold": threshold}
             record |= {"counts": totals.tolist(), "value": format_number(numbers[0])}
             sizes = [(names[0], leaf_size - size), (names[index], size)]

@@ -9,6 +9,7 @@ from fractions import Fraction
 
 import numpy as np
 from knapsack import Assignment, Knapsack
+from neighborhood_search import PASS_COUNT, search_neighborhood
 
 Row = tuple[int, ...]
 Option = tuple[Row, int]  # With its index in its leaf.
@@ -93,6 +94,7 @@ class ExactSearch:
         self.best, self.best_value = best, int(scale * (knapsack.sum_options(best)[0] if best else least_value))
         self.bound, self.target = int(scale * prices[0]), 0
         self.limit_count, self.step_count = len(knapsack.maximums), 0
+        self.prices = prices[1:]
 
     def count_steps(self, count: int) -> None:
         self.step_count += count
@@ -114,7 +116,8 @@ class ExactSearch:
         gain, priced_usage = remainder.segments[index][:2] if index < len(remainder.segments) else (0, 1)
         return (value - self.target) * priced_usage > priced_excess * gain
 
-    def run_round(self) -> None:
+    def start_round(self) -> tuple[list[tuple[int, list[Option], list[Option]]], list[tuple[Row, Choices]]]:
+        """Return the undecided leaves, and the first state if it passes."""
         start, leaves, zero = self.offset, [], (0,) * len(self.offset)
         for leaf, all_options in enumerate(self.leaves):
             options = [option for option in all_options if option[0][2] < self.bound - self.target]
@@ -123,7 +126,17 @@ class ExactSearch:
             else:
                 start = add_rows(start, all_options[0][0])
         leaves.sort(key=lambda leaf: min(row[1] for row, _ in leaf[1]) - max(row[1] for row, _ in leaf[1]))
-        states: list[tuple[Row, Choices]] = [(start, ())] * self.is_promising(start, (), Remainder(leaves, zero))
+        remainder, unusable = Remainder(leaves, zero), []
+        for column, excess in enumerate(add_rows(start, remainder.least_row)[3:], 3):
+            differences = (row[column] - options[0][0][column] for _, options, _ in leaves for row, _ in options)
+            unusable.append(-excess % divisor if (divisor := math.gcd(*differences)) and excess < 0 else 0)
+        price = int(sum(map(operator.mul, self.prices, unusable)))
+        start = add_rows(start, (0, price, price, *unusable))
+        states: list[tuple[Row, Choices]] = [(start, ())]
+        return leaves, states * self.is_promising(start, (), remainder)
+
+    def run_round(self) -> None:
+        (leaves, states), zero = self.start_round(), (0,) * len(self.offset)
         for position, (leaf, options, _) in enumerate(leaves):
             if not states:
                 return
@@ -140,6 +153,30 @@ class ExactSearch:
                     if len(states) > 2**15 // self.limit_count:
                         raise SearchLimitError
 
+    def search_neighborhoods(self) -> bool:
+        if self.limit_count > 1 or not self.best:
+            return False
+        current, value = self.best, self.best_value
+        for pass_index in range(PASS_COUNT):
+            gap = self.bound - self.best_value
+            candidates = [
+                [(row[3], index, row[0]) for row, index in options if row[2] <= gap or index == current_index]
+                for options, current_index in zip(self.leaves, current, strict=True)
+            ]
+            (_, gain, choices), is_exhaustive = search_neighborhood(candidates, current, self.offset[3], pass_index)
+            current, value = tuple(dict([*enumerate(current), *choices]).values()), value + gain
+            if value > self.best_value:
+                self.record_assignment(value, enumerate(current))
+            self.target = self.best_value
+            if is_exhaustive or not self.start_round()[1]:
+                return True
+        self.step_count = 0
+        try:
+            self.run_round()
+        except SearchLimitError:
+            return False
+        return True
+
     def prove_optimum(self) -> bool:
         """Improve `best`, and return whether no better assignment exists."""
         gap = self.bound - self.best_value
@@ -149,7 +186,7 @@ class ExactSearch:
             try:
                 self.run_round()
             except SearchLimitError:
-                return False
+                return self.search_neighborhoods()
             if self.best_value >= target:
                 break
         return True

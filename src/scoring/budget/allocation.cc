@@ -20,6 +20,9 @@ namespace {
 
 constexpr size_t kMaxLeafTreatmentCount = 4096;
 constexpr size_t kMaxGroupCount = 1024;
+// Values are rounded to bound their common denominator, except for an uplift with at most 9 decimals. The rounding
+// errors of a constant fee would otherwise decide between all assignments with the same usage.
+constexpr int kExactUpliftScale = 1'000'000'000;
 
 // Treatment indices are those of the leaf's stratum. The control has no selection.
 struct LeafOption {
@@ -91,8 +94,10 @@ KnapsackOption evaluate_option(const Settings& settings, const BudgetLeaf& leaf,
   if (option.selection != nullptr) {
     const Totals& totals = option.selection->totals;
     size = compute_size(stratum, totals);
-    numbers[0] = round_to_double(size * (compute_mean_payoff(*stratum.settings, totals, option.treatment) -
-                                         compute_mean_payoff(*stratum.settings, totals, 0)));
+    const Rational uplift = compute_mean_payoff(*stratum.settings, totals, option.treatment) -
+                            compute_mean_payoff(*stratum.settings, totals, 0);
+    numbers[0] = size * uplift;
+    if (settings.format < 3 || kExactUpliftScale % uplift.get_den() != 0) numbers[0] = round_to_double(numbers[0]);
   }
   for (const LimitSettings& limit : settings.constraints->limits) {
     Rational usage = option.event_count;

@@ -6,6 +6,8 @@
 #include <span>
 #include <utility>
 
+#include "scoring/budget/neighborhood_search.h"
+
 namespace exactsplit {
 namespace {
 
@@ -129,7 +131,7 @@ class StateFrontier {
 class ExactSearch {
  public:
   ExactSearch(const IntegerProblem& problem, IntegerRow weights, std::optional<Assignment>& best)
-      : weights_(std::move(weights)), limit_count_(weights_.size() - 1), best_(best) {
+      : problem_(problem), weights_(std::move(weights)), limit_count_(weights_.size() - 1), best_(best) {
     for (mpz_class& weight : weights_) weight <<= kHalvingCount;
     offset_ = price_row(problem.offset);
     bound_ = -offset_.priced_usage;
@@ -156,6 +158,30 @@ class ExactSearch {
       if (best_value_ >= target) break;
     }
     return true;
+  }
+
+  // Follows rounds that stopped early. Returns whether it proved that best_ is optimal.
+  bool search_neighborhoods() {
+    if (limit_count_ > 1 || !best_) return false;
+    Assignment current = *best_;
+    for (size_t pass_index = 0; pass_index < kNeighborhoodPassCount; ++pass_index) {
+      const mpz_class gap = bound_ - best_value_;
+      std::vector<std::vector<uint32_t>> candidates(options_.size());
+      for (size_t leaf = 0; leaf < options_.size(); ++leaf) {
+        for (const PricedOption& option : options_[leaf]) {
+          if (option.loss <= gap || option.index == current[leaf]) candidates[leaf].push_back(option.index);
+        }
+      }
+      const bool is_exhaustive = search_neighborhood(problem_, std::move(candidates), pass_index, current);
+      if (const mpz_class value = problem_.sum_options(current)[0] * weights_[0]; value > best_value_) {
+        best_value_ = value;
+        best_ = current;
+      }
+      raise_target(best_value_);
+      if (is_exhaustive || start_round().empty()) return true;
+    }
+    step_count_ = 0;
+    return run_round();
   }
 
  private:
@@ -196,6 +222,24 @@ class ExactSearch {
     }
     std::ranges::stable_sort(segments_, is_steeper);
     return start;
+  }
+
+  // Adds to the usages of `start` the part of each maximum that no combination of the round's options can use.
+  void round_maximums(SearchState& start) const {
+    IntegerRow remainders(limit_count_ + 1);
+    for (size_t limit = 0; limit < limit_count_; ++limit) {
+      mpz_class divisor = 0;
+      mpz_class slack = -start.usages[limit];
+      for (const SearchLeaf& leaf : leaves_) {
+        slack -= leaf.least_usages[limit];
+        for (const PricedOption& option : leaf.options)
+          divisor = gcd(divisor, option.usages[limit] - leaf.least_usages[limit]);
+      }
+      if (divisor > 0 && slack > 0) remainders[limit + 1] = slack % divisor;
+    }
+    OptionSums unusable = price_row(remainders);
+    unusable.loss = unusable.priced_usage;
+    start.assign_sum(start, unusable);
   }
 
   // Describes the relaxation of the leaves from `position` on.
@@ -256,11 +300,18 @@ class ExactSearch {
     return value_ > 0;
   }
 
+  // Returns the first state, unless no assignment exceeds target_.
+  std::vector<SearchState> start_round() {
+    SearchState start = select_options();
+    round_maximums(start);
+    relax_leaves(0);
+    if (!evaluate_state(0, start, {})) return {};
+    return {std::move(start)};
+  }
+
   // Finds the optimum if that exceeds target_. Returns false if it needs too many steps or states.
   bool run_round() {
-    std::vector<SearchState> states = {select_options()};
-    relax_leaves(0);
-    if (!evaluate_state(0, states.front(), {})) return true;
+    std::vector<SearchState> states = start_round();
     OptionSums sums;
     for (size_t position = 1; position <= leaves_.size() && !states.empty(); ++position) {
       relax_leaves(position);
@@ -282,6 +333,7 @@ class ExactSearch {
     return true;
   }
 
+  const IntegerProblem& problem_;
   IntegerRow weights_;
   size_t limit_count_;
   std::optional<Assignment>& best_;
@@ -310,7 +362,8 @@ class ExactSearch {
 }  // namespace
 
 bool search_optimum(const IntegerProblem& problem, const IntegerRow& weights, std::optional<Assignment>& best) {
-  return ExactSearch(problem, weights, best).run_rounds();
+  ExactSearch search(problem, weights, best);
+  return search.run_rounds() || search.search_neighborhoods();
 }
 
 }  // namespace exactsplit

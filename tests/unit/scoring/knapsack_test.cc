@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <random>
+#include <tuple>
 
 namespace exactsplit {
 namespace {
@@ -76,6 +77,26 @@ KnapsackProblem create_large_problem(uint64_t seed, size_t treatment_count, doub
   return problem;
 }
 
+// One cost limit, and each option's value is twice its cost: a subset sum. The leaves' sizes differ if `spread` is 1.
+KnapsackProblem create_proportional_problem(uint64_t seed, size_t leaf_count, size_t selection_count, double row_count,
+                                            double spread) {
+  std::mt19937_64 random(seed);
+  const auto draw_share = [&] { return static_cast<double>(random() >> 11) * 0x1p-53; };
+  const std::vector<double> costs = seed % 2 == 0 ? std::vector<double>{8} : std::vector<double>{8, 25};
+  KnapsackProblem problem{.maximums = {std::floor(row_count * (0.1 + 6 * draw_share()))}};
+  for (size_t leaf = 0; leaf < leaf_count; ++leaf) {
+    const double mean_row_count =
+        row_count * (1 + spread * (draw_share() - 0.5)) / static_cast<double>(leaf_count * selection_count);
+    std::vector<KnapsackOption>& options = problem.leaves.emplace_back(1, KnapsackOption(2));
+    double size = 0;
+    for (size_t selection = 0; selection < selection_count; ++selection) {
+      size += std::floor(mean_row_count + 3 * std::sqrt(mean_row_count) * draw_share());
+      for (const double cost : costs) options.push_back({2 * cost * size, cost * size});
+    }
+  }
+  return problem;
+}
+
 TEST(KnapsackTest, FindsTheEnumeratedOptimumOrProvesInfeasibility) {
   int improved_count = 0;
   for (uint64_t seed = 0; seed < 3000; ++seed) {
@@ -103,6 +124,20 @@ TEST(KnapsackTest, ProvesTheOptimumOfOneLimitOn64LeavesWithAllOptions) {
     const KnapsackOption totals = sum_options(problem, solution.assignment.value());
     EXPECT_TRUE(meets_limits(problem, totals));
     EXPECT_EQ(totals[0], solution.bound);
+  }
+}
+
+TEST(KnapsackTest, ProvesTheOptimumOfOneLimitIfValueIsProportionalToUsage) {
+  for (const auto& [leaf_count, selection_count, row_count] : {std::tuple{8, 682, 4e9}, {64, 85, 4e9}, {64, 1, 1e6}}) {
+    for (uint64_t seed = 0; seed < 2; ++seed) {
+      SCOPED_TRACE(testing::Message() << leaf_count << " leaves, " << selection_count << " selections, seed " << seed);
+      const KnapsackProblem problem = create_proportional_problem(seed, leaf_count, selection_count, row_count, 1);
+      const KnapsackSolution solution = solve_knapsack(problem, /*searches_optimum=*/true);
+      const KnapsackOption totals = sum_options(problem, solution.assignment.value());
+      const Rational unusable = seed % 2 == 0 ? std::fmod(problem.maximums[0].get_d(), 8) : 0;
+      EXPECT_EQ(totals[1], problem.maximums[0] - unusable);
+      EXPECT_EQ(totals[0], solution.bound);
+    }
   }
 }
 
