@@ -15,8 +15,25 @@ Only the last was built. The others were rejected by argument.
 | Equal total weights, or equal Σ k (1 - p) | The signal is of second order in the spread of p. The tester's table has z of about 8 |
 | A row with p implies (1 - p) / p rows of other treatments with at most 1 - p (chosen) | Holds for any number of treatments and for pooled strata. Its terms are small where a treatment is rare, so an absent rare treatment is no finding |
 
-A log from which one treatment was removed has too few other rows, and 0.6.0 estimated its means correctly. So the test is skipped if the most precise treatment
-[stands for more rows than there are](bugs/removed-treatment-refused.md).
+A log from which one treatment was removed has too few other rows, and 0.6.0 estimated its means correctly. So a stratum is omitted if its most precise treatment
+[stands for more rows than there are](bugs/removed-treatment-refused.md), and the commands say so.
+
+## Removed rows and omitted strata
+
+At first, [any condition on the treatment, or one such stratum, skipped the whole test](bugs/calibration-skipped.md). The rejected options were rejected by argument.
+
+| Option | Verdict |
+|---|---|
+| Skip the test if the condition removed a row | One stray row hides P(offer) |
+| Count the removed rows in every bin, and drop the second pair of sums | The first pair has z² of only about 56 for 0.35 to 0.65 in 20,000 rows, and rows from outside the trial hide everything |
+| Count each in its own bin, and let it excuse the 1 / p customers that it stands for (chosen) | Only those customers can break the second pair. Rows without a propensity below 1 excuse nothing, nor do rows that no treatment stands for |
+| A histogram for each stratum | 16 KB for each stratum and treatment in every chunk |
+| A second step over the remaining strata (chosen) | Costs a pass only if a stratum is omitted |
+
+After a stratum with several treatments is omitted, the second pair is dropped. A small stratum of a 45/45/10 trial does not show the removal, and 0.45 + 0.45 would then be a contradiction.
+Files that a partition on the treatment prunes are never read, so their rows count as deleted from the files, and that pair is dropped too.
+
+The reference refused none of 90 tables with true propensities and a filter: 300, 1,000 and 10,000 rows, with a third treatment of 0.4% to 10%, in one segment, or with a probability for each row.
 
 ## Measurements
 

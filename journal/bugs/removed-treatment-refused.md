@@ -17,10 +17,10 @@ per row, the control's A exceeds the offer's by at least twice the excess of its
 | P(offer) of 0.05 to 0.35, 0.3 to 0.7 and 0.4 to 0.6 | 10, 10, 9 | 10, 10, 9 |
 | 100,000 rows, with the third treatment only in 1% or 5% of them | 10, 10 | 10, 10 |
 
-The last row stays refused, and passes if a filter removes the treatment. That exception also hides P(offer) behind a condition such as `offer != "test"` (`treatment_filter_skips_calibration`).
-I removed it and then restored it, by argument: shares of 30/60/10 in 1,000 rows show the removal only at z = 3.7, and then 0.3 + 0.6 contradicts two treatments.
-A tolerance for the removed share that the rows allow would be 15 bins at 20,000 rows, which hides P(offer) too. A fix needs the number of rows that this condition alone removed.
+The last row stays refused, and passes if a filter removes the treatment, whose rows are then [counted](calibration-skipped.md).
+I tried to drop the exception for filters without that count, and restored it by argument: shares of 30/60/10 in 1,000 rows show the removal only at z = 3.7, and then 0.3 + 0.6 contradicts two treatments.
+A tolerance for the removed share that the rows allow would be 15 bins at 20,000 rows, which hides P(offer) too.
 
-**Test.** `test_true_propensities_pass_beside_a_rare_treatment_after_another_was_removed` and the test after it. The next two are expected failures.
+**Test.** `test_true_propensities_pass_beside_a_rare_treatment_after_another_was_removed` and the test after it. The next one is an expected failure.
 
 **Cost.** Seven more counters for each stratum and treatment.

@@ -42,11 +42,21 @@ std::string describe_randomization(const nlohmann::json& result, const Settings&
                      format_columns(excluded_names));
 }
 
+std::optional<std::string> describe_omitted_calibration(const nlohmann::json& document) {
+  const auto count = document.value("uncalibrated_stratum_count", uint64_t{0});
+  if (count == 0) return std::nullopt;
+  return fmt::format(
+      "The calibration test omitted propensities that imply more rows than the input has, as if a logged treatment had "
+      "been removed (uncalibrated_stratum_count={}).",
+      count);
+}
+
 std::optional<std::string> describe_omitted_checks(const nlohmann::json& result) {
   if (result.at("check_balance") == false) return "The rows were not checked for confounding.";
-  if (result.at("unchecked_columns").empty()) return std::nullopt;
-  return fmt::format("A file lacks these columns, or has an unsupported type, so they were not checked: {}.",
-                     format_columns(result.at("unchecked_columns")));
+  std::optional<std::string> calibration = describe_omitted_calibration(result);
+  if (result.at("unchecked_columns").empty()) return calibration;
+  return fmt::format("A file lacks these columns, or has an unsupported type, so they were not checked: {}.{}",
+                     format_columns(result.at("unchecked_columns")), calibration ? " " + *calibration : "");
 }
 
 }  // namespace exactsplit

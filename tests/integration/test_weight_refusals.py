@@ -141,20 +141,96 @@ def test_true_propensities_pass_in_small_strata_after_a_treatment_was_removed(cl
     train_policy(cluster, tmp_path, job, rows[offers != "call"])
 
 
+def create_rows_of_three_treatments(shares):
+    shares = np.broadcast_to(shares, (ROW_COUNT, 3))
+    offers = (np.random.default_rng(1).random((ROW_COUNT, 1)) > shares.cumsum(1)).sum(1)
+    return create_rows().assign(offer=np.array(["none", "mail", "call"])[offers], p=shares[range(ROW_COUNT), offers])
+
+
+SEGMENT_SHARES = np.where(RISKS[:, None] < 0.05, [0.05, 0.7, 0.25], [0.5, 0.5, 0])
+CALL_FILTER = {"column": "offer", "op": "!=", "value": "call"}
+FILTERED_JOB = LOGGED_JOB | {"input": {"filter": [CALL_FILTER]}}
+BANDED_JOB = LOGGED_JOB | {"treatment": LOGGED_JOB["treatment"] | {"strata": "band"}}
+
+
 @pytest.mark.xfail(strict=True, reason="so few removed rows do not show in the treatments' total weights")
 def test_true_propensities_pass_after_a_treatment_of_a_small_segment_was_removed(cluster, tmp_path):
-    shares = np.where(RISKS[:, None] < 0.05, [0.05, 0.7, 0.25], [0.5, 0.5, 0])
-    offers = (np.random.default_rng(1).random((ROW_COUNT, 1)) > shares.cumsum(1)).sum(1)
-    rows = create_rows().assign(offer=np.array(["none", "mail", "call"])[offers], p=shares[range(ROW_COUNT), offers])
-    train_policy(cluster, tmp_path, LOGGED_JOB, rows[offers < 2])
+    train_policy(
+        cluster, tmp_path, LOGGED_JOB, create_rows_of_three_treatments(SEGMENT_SHARES).query("offer != 'call'")
+    )
 
 
-@pytest.mark.xfail(strict=True, reason="any condition on the treatment may have removed a logged treatment")
-def test_filter_on_the_treatment_does_not_hide_the_probability_of_the_offer(cluster, tmp_path):
+@pytest.mark.parametrize("has_weights", [False, True])
+@pytest.mark.parametrize(
+    "shares", [SEGMENT_SHARES, (0.3, 0.67, 0.03), (0.3, 0.3, 0.4)], ids=["segment", "rare", "frequent"]
+)
+def test_true_propensities_pass_if_a_filter_removes_a_treatment(cluster, tmp_path, shares, has_weights):
+    rows = create_rows_of_three_treatments(shares)
+    rows["weight"] = np.where(has_weights & (rows.offer == "call"), 4, 1)
+    job = FILTERED_JOB | ({"weight_column": "weight"} if has_weights else {})
+    sample = rows[rows.index % rows.weight == 0].sort_values("offer")
+    assert contains_zero(estimate_uplift(cluster, tmp_path, job, sample, "--filter", "offer != call"))
+
+
+def test_true_propensities_pass_if_a_filter_prunes_the_partition_of_a_treatment(cluster, tmp_path):
+    rows = create_rows_of_three_treatments((0.3, 0.6, 0.1)).head(1000)
+    rows.to_parquet(tmp_path / "data", partition_cols=["offer"], index=False)
+    (tmp_path / "job.json").write_text(json.dumps(LOGGED_JOB | {"input": {"paths": ["data"], "filter": [CALL_FILTER]}}))
+    assert json.loads(cluster.compute_policy(tmp_path / "job.json"))["row_count"] == sum(rows.offer != "call")
+
+
+def create_rows_with_the_probability_of_the_offer():
     probabilities = (0.3 + 0.4 * RISKS).round(4)
-    rows = create_rows(probabilities).assign(p=probabilities)
-    job = LOGGED_JOB | {"input": {"filter": [{"column": "offer", "op": "!=", "value": "test"}]}}
-    assert "1 - P(offer)" in cluster.read_refusal(write_rows(tmp_path, job, rows))
+    return create_rows(probabilities).assign(p=probabilities, year=2024, band="low")
+
+
+def assert_miscalibration(cluster, directory, job, rows, *options):
+    """`run`, the reference and `evaluate` refuse the rows, which pass with the control's own propensity."""
+    job_path = write_rows(directory / "invalid", job, rows)
+    assert "1 - P(offer)" in cluster.read_refusal(job_path) and run_reference(job_path) is None
+    valid_rows = rows.assign(p=rows.p.where((rows.offer != "none") | (rows.band != "low"), 1 - rows.p))
+    arguments = [train_policy(cluster, directory, job, valid_rows), directory / "invalid/data", *options]
+    assert "1 - P(offer)" in run_command("evaluate", *arguments, *cluster.arguments, exit_code=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("row_count", "cells"),
+    [(0, {}), (20, {}), (6000, {"p": np.nan}), (6000, {"p": 1.0}), (6000, {}), (400, {"year": 2020, "p": 0.01})],
+    ids=["no row", "few rows", "no propensity", "certain", "outside the trial", "removed by another condition"],
+)
+def test_filter_on_the_treatment_does_not_hide_the_probability_of_the_offer(cluster, tmp_path, row_count, cells):
+    rows = create_rows_with_the_probability_of_the_offer()
+    rows = pd.concat([rows, rows.head(row_count).assign(offer="call", **cells)], ignore_index=True)
+    job = LOGGED_JOB | {"input": {"filter": [CALL_FILTER, {"column": "year", "op": ">", "value": 2020}]}}
+    assert_miscalibration(cluster, tmp_path, job, rows, "--filter", "offer != call", "--filter", "year > 2020")
+
+
+def test_stratum_with_small_propensities_does_not_hide_the_probability_of_the_offer_in_others(cluster, tmp_path):
+    rows = create_rows_with_the_probability_of_the_offer()
+    rows = pd.concat([rows, rows.head(4000).assign(offer="none", p=0.7, band="high")], ignore_index=True)
+    assert_miscalibration(cluster, tmp_path, BANDED_JOB, rows)
+
+
+@pytest.mark.parametrize(("job", "count"), [(LOGGED_JOB, 1), (BANDED_JOB, 2), (FILTERED_JOB, None)])
+def test_commands_say_if_calibration_omitted_rows(cluster, tmp_path, job, count):
+    rows = create_rows_of_three_treatments((0.3, 0.3, 0.4)).assign(band=np.where(RISKS < 0.5, "low", "high"))
+    job_path, policy_path = (
+        write_rows(tmp_path, job, rows[rows.offer != "call"] if count else rows),
+        tmp_path / "policy.json",
+    )
+    options = [tmp_path / "data", "--filter", "offer != call", *cluster.arguments]
+    for text in [
+        run_command("run", job_path, "--output", policy_path, *cluster.arguments).stderr,
+        run_command("evaluate", policy_path, *options).stdout,
+        run_command("diff", "--value", policy_path, policy_path, *options).stdout,
+    ]:
+        assert ("The calibration test omitted" in text) == bool(count)
+    assert read_json("evaluate", policy_path, *options).get("uncalibrated_stratum_count") == count
+
+
+def test_true_propensities_pass_if_only_the_large_stratum_shows_a_removed_treatment(cluster, tmp_path):
+    rows = create_rows_of_three_treatments((0.45, 0.45, 0.1)).assign(band=np.where(RISKS < 0.04, "low", "high"))
+    train_policy(cluster, tmp_path, BANDED_JOB, rows[rows.offer != "call"])
 
 
 @pytest.mark.parametrize("scale", [1 / 180, 1e-7, 1e5])

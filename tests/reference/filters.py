@@ -153,8 +153,10 @@ def evaluate_cell(condition: Document, table: pa.Table, reader: CellReader, read
     return text != "" and compare(text, operand)
 
 
-def filter_table(conditions: list[Document], table: pa.Table, reader: CellReader, reader_version: int) -> pa.Table:
-    """A cell that cannot be compared refuses the job, unless another condition removes its row."""
+def evaluate_filter(
+    conditions: list[Document], table: pa.Table, reader: CellReader, reader_version: int
+) -> tuple[np.ndarray, dict[int, InputError]]:
+    """Return a mask of the rows that no condition removes, and the errors of the cells that cannot be compared."""
     mask = np.ones(len(table), bool)
     errors = {}
     for condition in conditions:
@@ -172,6 +174,12 @@ def filter_table(conditions: list[Document], table: pa.Table, reader: CellReader
                 errors[index] = result
             elif not result:
                 mask[index] = False
+    return mask, errors
+
+
+def filter_table(conditions: list[Document], table: pa.Table, reader: CellReader, reader_version: int) -> pa.Table:
+    """A cell that cannot be compared refuses the job, unless another condition removes its row."""
+    mask, errors = evaluate_filter(conditions, table, reader, reader_version)
     for index, result in errors.items():
         if mask[index]:
             raise result

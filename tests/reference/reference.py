@@ -192,6 +192,7 @@ def compute_policy(
         raise dataset.InputError(f"input has {input_row_count} rows; expected_row_count is {expected_row_count}")
     reader = create_reader(settings, format_version, names)
     reader.reader_version = job["input"].get("reader_version", 6)
+    unfiltered_tables = tables
     tables = filter_tables(job["input"].get("filter", []), tables, reader, reader.reader_version)
     tables = dataset.select_complete_tables(tables, input_names, reader.reader_version)
     manifest_tables = dataset.read_tables(manifest_paths, names, optional_names) if manifest_paths else tables
@@ -247,8 +248,8 @@ def compute_policy(
         return describe_fingerprint(job, search, strata)
     if "propensity_column" in treatment and treatment["check_balance"]:
         stratum_rows = [stratum.rows for stratum in strata]
-        filters_treatments = treatment["column"] in filter_names
-        weights.check_propensities(factors, classes // 2, stratum_rows, design_effect, filters_treatments)
+        removed_rows = weights.read_removed_rows(job["input"].get("filter", []), settings, unfiltered_tables, reader)
+        weights.check_propensities(factors, classes // 2, stratum_rows, design_effect, removed_rows)
     check_columns(
         [reader.convert_declared_columns(table, checked_names) for table in tables],
         checked_names,

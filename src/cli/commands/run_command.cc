@@ -3,6 +3,7 @@
 #include "cli/client/output_check.h"
 #include "cli/commands/commands.h"
 #include "cli/files.h"
+#include "render/randomization_text.h"
 
 namespace exactsplit {
 namespace {
@@ -17,6 +18,7 @@ struct RunOptions {
 
 void print_summary(const nlohmann::json& status, std::chrono::duration<double> elapsed) {
   const nlohmann::json& details = status.at("details");
+  if (const auto omission = describe_omitted_calibration(details)) fmt::println(stderr, "warning: {}", *omission);
   std::string rows = fmt::format("{} rows", details.value("row_count", uint64_t{0}));
   if (const auto count = details.value("filtered_row_count", uint64_t{0}); count > 0) {
     rows += fmt::format(" ({} more filtered out)", count);

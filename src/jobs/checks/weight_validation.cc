@@ -4,8 +4,11 @@
 #include <cmath>
 #include <functional>
 #include <mutex>
+#include <nlohmann/json.hpp>
+#include <variant>
 
 #include "common/canonical_json.h"
+#include "filter/filter_condition.h"
 #include "input/dataset.h"
 #include "jobs/checks/weight_counters.h"
 #include "jobs/policy/row_chunks.h"
@@ -33,7 +36,8 @@ enum CellCounter : uint8_t {
   kCellCounterCount = kDifferenceCounters + kWeightCounterCount,
 };
 
-// The first counters are row counts. With propensities, the cells and then the histograms follow.
+// The first counters are row counts. With propensities, the cells and then the histograms follow: one for each
+// treatment, and one of the logged rows that only the conditions on the treatment removed.
 enum RowCounter : uint8_t { kImpreciseRowCount, kTwoDecimalRowCount, kLongerRowCount, kRowCounterCount };
 
 struct CounterLayout {
@@ -47,6 +51,12 @@ struct CounterLayout {
     return get_cell_index(stratum_count, 0) + (treatment * (kPropensityBinCount + 1) + bin) * kWeightCounterCount;
   }
 };
+
+size_t compute_bin(double propensity) { return static_cast<size_t>(std::ceil(propensity * kPropensityBinCount)); }
+
+bool has_treatment_filter(const Settings& settings) {
+  return std::ranges::count(settings.filter, settings.treatment.column, &FilterCondition::column) > 0;
+}
 
 struct WeightSummary {
   // The least imprecise weight, and its first row in the inventory's numbering.
@@ -91,13 +101,14 @@ class WeightStep final : public SummaryStep {
     WeightSummary summary;
     std::mutex mutex;
     const auto count_chunk = [&](RowRange rows, Counters& counters) {
-      const auto least_weight =
-          count_weights(rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()), counters);
+      const auto chunk_classes = std::span(*classes).subspan(rows.begin - shard.begin, rows.size());
+      const auto least_weight = count_weights(rows, chunk_classes, counters);
+      if (sums.propensity_column && has_treatment_filter(settings_)) count_removed_rows(rows, chunk_classes, counters);
       const std::scoped_lock lock(mutex);
       summary.least_weight = std::min(summary.least_weight, least_weight);
     };
     const size_t counter_count =
-        sums.propensity_column ? layout_.get_bin_index(layout_.treatment_count, 0) : kRowCounterCount;
+        sums.propensity_column ? layout_.get_bin_index(layout_.treatment_count + 1, 0) : kRowCounterCount;
     summary.counters = sum_chunk_counters(context_, shard, names, counter_count, count_chunk);
     return summary.encode_summary();
   }
@@ -151,10 +162,43 @@ class WeightStep final : public SummaryStep {
       const double percentage = 100 * propensity;
       ++counters[std::abs(percentage - std::round(percentage)) < kMaxFloat32Error ? kTwoDecimalRowCount
                                                                                   : kLongerRowCount];
-      const auto bin = static_cast<size_t>(std::ceil(propensity * kPropensityBinCount));
-      add_weight_counters(sampling_weight, &counters.at(layout_.get_bin_index(treatment, bin)));
+      add_weight_counters(sampling_weight, &counters.at(layout_.get_bin_index(treatment, compute_bin(propensity))));
     }
     return least_weight;
+  }
+
+  // Reads the cells of filtered rows too, which are NaN if they are invalid. An absent column has ones.
+  [[nodiscard]] std::vector<double> read_unfiltered_numbers(const std::optional<std::string>& name, RowRange rows,
+                                                            std::span<const uint8_t> classes) const {
+    std::vector<double> numbers(rows.size(), 1);
+    const auto copy_batch = [&](uint64_t offset, NumericBatch batch) {
+      std::visit([&](auto values) { std::ranges::copy(values, numbers.data() + offset); }, batch);
+    };
+    if (name)
+      context_.dataset->read_numbers(*name, rows, copy_batch,
+                                     FilteredRows{.classes = classes, .skips_row_groups = false});
+    return numbers;
+  }
+
+  // A removed row without a valid weight and a propensity below 1 was not randomized, and is not counted.
+  void count_removed_rows(RowRange rows, std::span<const uint8_t> classes, Counters& counters) const {
+    if (std::ranges::count(classes, kFilteredRowClass) == 0) return;
+    std::vector<uint8_t> other_classes(rows.size());
+    for (const FilterCondition& condition : settings_.filter) {
+      FilterPass pass(other_classes, /*is_final=*/false);
+      if (condition.column != settings_.treatment.column) apply_condition(*context_.dataset, condition, rows, pass);
+    }
+    if (std::ranges::count(other_classes, kFilteredRowClass) == std::ranges::count(classes, kFilteredRowClass)) return;
+    const std::vector<double> weights = read_unfiltered_numbers(settings_.sums->weight_column, rows, classes);
+    const std::vector<double> propensities = read_unfiltered_numbers(settings_.sums->propensity_column, rows, classes);
+    for (size_t offset = 0; offset < classes.size(); ++offset) {
+      const double propensity = propensities[offset];
+      if (classes[offset] != kFilteredRowClass || other_classes[offset] == kFilteredRowClass) continue;
+      const std::optional<uint32_t> weight = round_weight(weights[offset], 1);
+      if (weight && propensity > 0 && propensity < 1)
+        add_weight_counters(*weight,
+                            &counters.at(layout_.get_bin_index(layout_.treatment_count, compute_bin(propensity))));
+    }
   }
 
   const JobContext& context_;
@@ -174,36 +218,73 @@ StratumCells list_cells(CountSpan stratum) {
   return cells;
 }
 
-// Returns whether the treatment with the least A stands for more rows than the stratum has, as after a logged treatment
-// was removed. P(offer) in the control's rows has no such effect: if it inflates the control's W, the offer has that A.
-bool lacks_logged_treatment(const StratumCells& cells, const Rational& design_effect) {
+// Returns 1 if the treatment of `own_cell` stands for significantly more rows than `cells` and `removed` have, -1 if it
+// stands for significantly fewer, and else 0.
+int compare_total_weights(const StratumCells& cells, const uint64_t* own_cell, const TreatmentSums& removed,
+                          const Rational& design_effect) {
   constexpr int kMinSquaredZScore = 16;
+  Int128 excess = -removed.weight;
+  Int128 variance = removed.squared_weight;
+  for (const uint64_t* cell : cells) {
+    const bool is_own = cell == own_cell;
+    const TreatmentSums sums = read_weight_sums(cell + (is_own ? kDifferenceCounters : kSamplingWeightCounters));
+    excess += is_own ? sums.weight : -sums.weight;
+    variance += sums.squared_weight;
+  }
+  // Rounding changes it by less than 1 for each row.
+  const Int128 distance = std::max(excess, -excess) - own_cell[kWeightCounters];
+  if (distance <= 0 ||
+      convert_to_integer(distance * distance) <= kMinSquaredZScore * design_effect * convert_to_integer(variance))
+    return 0;
+  return excess > 0 ? 1 : -1;
+}
+
+// Returns whether the treatment with the least A stands for more rows than there are, as after a logged treatment was
+// removed. P(offer) in the control's rows has no such effect: if it inflates the control's W, the offer has that A.
+bool lacks_logged_treatment(const StratumCells& cells, const TreatmentSums& removed, const Rational& design_effect) {
   if (cells.empty()) return false;
   const uint64_t* precise_cell = std::ranges::min(
       cells, {}, [](const uint64_t* cell) { return read_weight_sums(cell + kWeightCounters).squared_weight; });
-  Int128 excess = -Int128{precise_cell[kWeightCounters]};  // Rounding adds less than 1 for each row.
-  Int128 variance = 0;
-  for (const uint64_t* cell : cells) {
-    const bool is_precise = cell == precise_cell;
-    const TreatmentSums sums = read_weight_sums(cell + (is_precise ? kDifferenceCounters : kSamplingWeightCounters));
-    excess += is_precise ? sums.weight : -sums.weight;
-    variance += sums.squared_weight;
+  return compare_total_weights(cells, precise_cell, removed, design_effect) > 0;
+}
+
+CalibrationInput read_calibration_input(const CounterLayout& layout, const Counters& counters) {
+  // By chance, a tenth of the cells with three decimals have two.
+  CalibrationInput input{.histograms = std::vector<PropensityHistogram>(layout.treatment_count + 1),
+                         .has_two_decimals = 3 * counters[kTwoDecimalRowCount] > counters[kLongerRowCount]};
+  for (size_t treatment = 0; treatment < input.histograms.size(); ++treatment) {
+    for (size_t bin = 0; bin <= kPropensityBinCount; ++bin)
+      input.histograms[treatment].push_back(read_weight_sums(&counters.at(layout.get_bin_index(treatment, bin))));
   }
-  return excess > 0 &&
-         convert_to_integer(excess * excess) > kMinSquaredZScore * design_effect * convert_to_integer(variance);
+  input.removed = std::move(input.histograms.back());
+  input.histograms.pop_back();
+  return input;
+}
+
+// Returns the sums of input.removed. Clears it first if no treatment stands for so many rows, since those rows then
+// were not part of the randomization.
+TreatmentSums reconcile_removed_rows(const StratumCells& cells, const Rational& design_effect,
+                                     CalibrationInput& input) {
+  TreatmentSums removed;
+  for (const TreatmentSums& bin : input.removed) removed += bin;
+  const auto stands_for_fewer_rows = [&](const uint64_t* cell) {
+    return compare_total_weights(cells, cell, removed, design_effect) < 0;
+  };
+  if (!std::ranges::all_of(cells, stands_for_fewer_rows)) return removed;
+  std::ranges::fill(input.removed, TreatmentSums());
+  return {};
+}
+
+// Returns whether a condition on the treatment may have pruned files, whose rows are not counted.
+bool may_prune_treatments(const JobContext& context) {
+  const Settings& settings = context.job->settings;
+  return context.dataset->get_pruned_row_count() > 0 && has_treatment_filter(settings) &&
+         context.dataset->find_partition_key(0, settings.treatment.column.value());
 }
 
 // Returns the empty string unless the propensities contradict the treatments.
-std::string describe_miscalibration(const Settings& settings, const CounterLayout& layout, const Counters& counters) {
-  std::vector<PropensityHistogram> histograms(layout.treatment_count);
-  for (size_t treatment = 0; treatment < histograms.size(); ++treatment) {
-    for (size_t bin = 0; bin <= kPropensityBinCount; ++bin)
-      histograms[treatment].push_back(read_weight_sums(&counters.at(layout.get_bin_index(treatment, bin))));
-  }
-  // By chance, a tenth of the cells with three decimals have two.
-  const bool has_two_decimals = 3 * counters[kTwoDecimalRowCount] > counters[kLongerRowCount];
-  const std::optional<Miscalibration> finding =
-      find_miscalibration(histograms, has_two_decimals, settings.treatment.design_effect);
+std::string describe_miscalibration(const Settings& settings, const CalibrationInput& input) {
+  const std::optional<Miscalibration> finding = find_miscalibration(input, settings.treatment.design_effect);
   if (!finding) return "";
   return fmt::format(
       "the rows of treatment {} with a propensity above {:.3f} imply about {:.0f} rows of other treatments with one "
@@ -218,7 +299,7 @@ std::string describe_miscalibration(const Settings& settings, const CounterLayou
 
 std::unique_ptr<Step> WeightValidation::create_step(const JobContext& context, double progress) const {
   const Settings& settings = context.job->settings;
-  if (!settings.has_weights() || context.job->input.is_replay_before_release_07()) return nullptr;
+  if (is_complete || !settings.has_weights() || context.job->input.is_replay_before_release_07()) return nullptr;
   if (!settings.sums->weight_column && !checks_propensities) return nullptr;
   ByteWriter description;
   description.write_string("weights");
@@ -231,7 +312,8 @@ std::unique_ptr<Step> WeightValidation::create_step(const JobContext& context, d
   return create_cached_step(std::make_unique<WeightStep>(context, strata, progress), context, description.take_bytes());
 }
 
-void WeightValidation::check_decision(const JobContext& context, const ResultEntries& decision) const {
+void WeightValidation::apply_decision(const JobContext& context, const ResultEntries& decision) {
+  is_complete = true;
   const Settings& settings = context.job->settings;
   const ByteView sum = SummaryStep::get_sum(decision);
   const auto [least_weight, counters] = merge_summaries({&sum, 1});
@@ -253,14 +335,12 @@ void WeightValidation::check_decision(const JobContext& context, const ResultEnt
   };
   const CounterLayout layout{strata.size(), settings.get_treatment_count()};
   const Rational& design_effect = settings.treatment.design_effect;
-  bool has_all_treatments =
-      std::ranges::count(settings.filter, settings.treatment.column, &FilterCondition::column) == 0;
+  std::vector<StratumCells> stratum_cells;
   Counters pooled(layout.treatment_count * kCellCounterCount);
   for (size_t index = 0; index < strata.size(); ++index) {
     const CountSpan stratum = std::span(counters).subspan(layout.get_cell_index(index, 0), pooled.size());
     std::ranges::transform(stratum, pooled, pooled.begin(), std::plus());
-    const StratumCells cells = list_cells(stratum);
-    has_all_treatments = has_all_treatments && !lacks_logged_treatment(cells, design_effect);
+    const StratumCells& cells = stratum_cells.emplace_back(list_cells(stratum));
     uint64_t certain_count = 0;
     for (const uint64_t* cell : cells) certain_count += cell[kCertainRowCount];
     if (cells.size() < 2 || certain_count == 0) continue;
@@ -269,9 +349,33 @@ void WeightValidation::check_decision(const JobContext& context, const ResultEnt
         "write more digits. Otherwise filter the input to the rows in which {} is below 1",
         certain_count, format_stratum_suffix(strata[index]), column));
   }
-  if (!has_all_treatments || lacks_logged_treatment(list_cells(pooled), design_effect)) return;
-  if (const std::string finding = describe_miscalibration(settings, layout, counters); !finding.empty())
+  CalibrationInput input = read_calibration_input(layout, counters);
+  const TreatmentSums removed = reconcile_removed_rows(list_cells(pooled), design_effect, input);
+  std::vector<std::optional<std::string>> complete_strata;
+  for (size_t index = 0; index < strata.size(); ++index) {
+    if (!lacks_logged_treatment(stratum_cells[index], removed, design_effect)) {
+      complete_strata.push_back(strata[index]);
+    } else if (stratum_cells[index].size() > 1) {
+      may_lack_treatment = true;  // A small stratum can lack the same one without showing it.
+    }
+  }
+  if (complete_strata.size() < strata.size()) {
+    uncalibrated_stratum_count += strata.size() - complete_strata.size();
+    strata = std::move(complete_strata);
+    is_complete = strata.empty();
+    return;
+  }
+  if (lacks_logged_treatment(list_cells(pooled), removed, design_effect)) {
+    uncalibrated_stratum_count += strata.size();
+    return;
+  }
+  input.may_lack_treatment = may_lack_treatment || may_prune_treatments(context);
+  if (const std::string finding = describe_miscalibration(settings, input); !finding.empty())
     throw_contradiction(finding);
+}
+
+void WeightValidation::write_omissions(nlohmann::json& document) const {
+  if (uncalibrated_stratum_count > 0) document["uncalibrated_stratum_count"] = uncalibrated_stratum_count;
 }
 
 }  // namespace exactsplit

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "jobs/checks/weight_validation.h"
 #include "jobs/evaluate/interval_estimate.h"
 #include "jobs/evaluate/row_roles.h"
 #include "jobs/evaluate/training_overlap.h"
@@ -35,12 +34,11 @@ void LabeledProgram::add_validation_stages(const Policy& policy, Settings& setti
               settings.treatment.design_effect = read_subject_decision(context_, decision);
               adopt_policy_settings(settings, {}, context_.job->max_bins);
             });
-  WeightValidation weights{
-      .checks_propensities = parse_balance_options(JsonField(context_.parameters, "parameters")).checks_balance,
-      .skip_option = "--no-balance-check"};
-  for (const PolicyNode* root : policy.list_roots()) weights.strata.push_back(root->stratum);
-  add_stage([this, weights] { return weights.create_step(context_, kValidationProgress); },
-            [this, weights](const ResultEntries& decision) { weights.check_decision(context_, decision); });
+  weights_ = {.checks_propensities = parse_balance_options(JsonField(context_.parameters, "parameters")).checks_balance,
+              .skip_option = "--no-balance-check"};
+  for (const PolicyNode* root : policy.list_roots()) weights_.strata.push_back(root->stratum);
+  add_repeated_stage([this] { return weights_.create_step(context_, kValidationProgress); },
+                     [this](const ResultEntries& decision) { weights_.apply_decision(context_, decision); });
 }
 
 void LabeledProgram::add_balance_stages(SpellingVariants spelling_variants,
@@ -80,6 +78,7 @@ const char* LabeledProgram::check_training_overlap(const Policy& policy, const D
 
 nlohmann::json LabeledProgram::describe_checks(bool checks_balance) const {
   nlohmann::json members = balance_.value().describe_columns();
+  weights_.write_omissions(members);
   members.update({{"confidence_level", kConfidenceLevel}, {"check_balance", checks_balance}});
   if (context_.job->settings.sums) members["roles"] = describe_row_roles(context_.job->settings);
   if (const TreatmentSettings& treatment = context_.job->settings.treatment; treatment.subject_column) {

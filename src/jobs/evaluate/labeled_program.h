@@ -5,6 +5,7 @@
 #include <set>
 
 #include "jobs/checks/evaluation_balance.h"
+#include "jobs/checks/weight_validation.h"
 #include "jobs/evaluate/row_moments.h"
 #include "jobs/validation/validation_step.h"
 #include "step/staged_program.h"
@@ -41,6 +42,7 @@ class LabeledProgram : public StagedProgram {
 
  private:
   std::optional<EvaluationBalance> balance_;
+  WeightValidation weights_;
 };
 
 }  // namespace exactsplit

@@ -53,8 +53,8 @@ class TrainProgram final : public StagedProgram {
         source_(context_) {
     add_repeated_stage([this] { return freezing_.create_step(); },
                        [this](const ResultEntries& decision) { freezing_.apply_decision(decision); });
-    add_stage([this] { return create_weight_validation().create_step(context_, get_manifest_progress(context_)); },
-              [this](const ResultEntries& decision) { create_weight_validation().check_decision(context_, decision); });
+    add_repeated_stage([this] { return create_weight_step(); },
+                       [this](const ResultEntries& decision) { weights_->apply_decision(context_, decision); });
     add_stage([this] { return create_sum_step(); },
               [this](const ResultEntries& decision) {
                 stratum_sums_ =
@@ -109,17 +109,20 @@ class TrainProgram final : public StagedProgram {
                      });
     output.result = std::move(result);
     fingerprint_->write_details(output.details);
+    weights_->write_omissions(output.details);
     output.statistics = {{"passes", tree_->get_statistics().pass_count},
                          {"recounted_rows", tree_->get_statistics().recounted_row_count}};
     return output;
   }
 
  private:
-  [[nodiscard]] WeightValidation create_weight_validation() const {
-    WeightValidation validation{.checks_propensities = context_.job->settings.treatment.check_balance,
-                                .skip_option = kBalanceCheckOption};
-    for (const auto& [stratum, counts] : freezing_.get_stratum_counts()) validation.strata.push_back(stratum);
-    return validation;
+  std::unique_ptr<Step> create_weight_step() {
+    if (!weights_) {
+      weights_ = WeightValidation{.checks_propensities = context_.job->settings.treatment.check_balance,
+                                  .skip_option = kBalanceCheckOption};
+      for (const auto& [stratum, counts] : freezing_.get_stratum_counts()) weights_->strata.push_back(stratum);
+    }
+    return weights_->create_step(context_, get_manifest_progress(context_));
   }
 
   std::unique_ptr<Step> create_sum_step() {
@@ -187,6 +190,7 @@ class TrainProgram final : public StagedProgram {
   std::optional<FixedTree> fixed_tree_;
   std::optional<TreeBuilder> tree_;
   std::optional<CutoffBuilder> cutoffs_;
+  std::optional<WeightValidation> weights_;
   std::optional<BudgetBuilder> budget_;
 };
 

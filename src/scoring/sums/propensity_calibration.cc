@@ -33,33 +33,37 @@ Rational compute_squared_z_score(const WeightTotal& first, const WeightTotal& se
 }
 
 // Element b has the rows of the other treatments in the bins up to b.
-std::vector<WeightTotal> accumulate_other_treatments(std::span<const PropensityHistogram> histograms,
-                                                     uint32_t treatment) {
+std::vector<WeightTotal> accumulate_other_treatments(const CalibrationInput& input, uint32_t treatment) {
   std::vector<WeightTotal> totals(kBinCount + 1);
   for (int bin = 1; bin <= kBinCount; ++bin) {
-    TreatmentSums sums;
-    for (const PropensityHistogram& histogram : histograms) sums += histogram[bin];
+    TreatmentSums sums = input.removed[bin];
+    for (const PropensityHistogram& histogram : input.histograms) sums += histogram[bin];
     totals[bin] = totals[bin - 1];
-    totals[bin].add_bin(sums - histograms[treatment][bin], 1);
+    totals[bin].add_bin(sums - input.histograms[treatment][bin], 1);
   }
   return totals;
 }
 
 }  // namespace
 
-std::optional<Miscalibration> find_miscalibration(std::span<const PropensityHistogram> histograms,
-                                                  bool has_two_decimals, const Rational& design_effect) {
-  const int tolerance = has_two_decimals ? 3 : 1;  // A cell is less than this many bins from the true probability.
+std::optional<Miscalibration> find_miscalibration(const CalibrationInput& input, const Rational& design_effect) {
+  const std::vector<PropensityHistogram>& histograms = input.histograms;
+  const int tolerance =
+      input.has_two_decimals ? 3 : 1;  // A cell is less than this many bins from the true probability.
+  // Where a third treatment was possible, the propensities of the other two do not determine each other.
+  WeightTotal implied_by_removed;
+  for (int bin = 1; bin <= kBinCount; ++bin)
+    implied_by_removed.add_bin(input.removed[bin], 1 + compute_odds(std::max(1, bin - 1 - tolerance)));
   std::optional<Miscalibration> finding;
   Rational max_squared_z_score = kMaxSquaredZScore * design_effect;
   for (uint32_t treatment = 0; treatment < histograms.size(); ++treatment) {
-    const std::vector<WeightTotal> others = accumulate_other_treatments(histograms, treatment);
+    const std::vector<WeightTotal> others = accumulate_other_treatments(input, treatment);
     WeightTotal own;
     WeightTotal least_implied;
-    WeightTotal most_implied;
+    WeightTotal most_implied = implied_by_removed;
     for (int bin = kBinCount; bin > 0; --bin) {
       const TreatmentSums& sums = histograms[treatment][bin];
-      const bool is_two_sided = histograms.size() == 2 && 2 * bin >= kBinCount;
+      const bool is_two_sided = histograms.size() == 2 && !input.may_lack_treatment && 2 * bin >= kBinCount;
       if (sums.weight == 0 && !is_two_sided) continue;
       own.add_bin(sums, 1);
       const Rational typical_weight = std::max(own.compute_typical_term(), others.back().compute_typical_term());

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "common/rational.h"
@@ -26,9 +25,14 @@ struct Miscalibration {
   double observed_weight = 0;
 };
 
-// Returns the greatest contradiction, if any exceeds sampling noise. `histograms` are by treatment.
-// `has_two_decimals`: whether many cells may have been rounded to two decimals.
-std::optional<Miscalibration> find_miscalibration(std::span<const PropensityHistogram> histograms,
-                                                  bool has_two_decimals, const Rational& design_effect);
+struct CalibrationInput {
+  std::vector<PropensityHistogram> histograms;  // By treatment.
+  PropensityHistogram removed;                  // Of the logged rows that only a filter on the treatment removed.
+  bool has_two_decimals = false;                // Whether many cells may have been rounded to two decimals.
+  bool may_lack_treatment = false;              // Whether the log may have a treatment that no histogram counts.
+};
+
+// Returns the greatest contradiction, if any exceeds sampling noise.
+std::optional<Miscalibration> find_miscalibration(const CalibrationInput& input, const Rational& design_effect);
 
 }  // namespace exactsplit
