@@ -83,7 +83,9 @@ class ConditionBuilder {
     } else if (is_date_condition(condition)) {
       add_date_cases();
     } else {
-      add_case(format_temporal_test(), "NULL");  // A job compares such a column only with dates.
+      // A job compares such a column only with dates.
+      unsupported_type_test_ = fmt::format("{} IS NOT NULL AND {}", value_, format_temporal_test());
+      add_case(format_temporal_test(), "NULL");
       is_ordering() ? add_order_cases() : add_equality_cases();
     }
   }
@@ -91,6 +93,9 @@ class ConditionBuilder {
   // Returns the operand if the test ends by comparing the column with it, and else the empty string. The other cases of
   // such a test do not depend on the operand.
   [[nodiscard]] const std::string& get_plain_operand() const { return plain_operand_; }
+
+  // Returns the empty string, or a test for a cell whose type the operand excludes, whatever the other operands are.
+  [[nodiscard]] const std::string& get_unsupported_type_test() const { return unsupported_type_test_; }
 
   [[nodiscard]] std::string format_test() const {
     if (plain_operand_.empty()) return fmt::format("CASE{} END", cases_);
@@ -319,12 +324,14 @@ class ConditionBuilder {
   std::string value_;
   std::string cases_;
   std::string lost_nanoseconds_;
+  std::string unsupported_type_test_;
   std::string plain_operand_;
 };
 
 struct ConditionTests {
-  std::vector<std::string> tests;  // The condition is their disjunction.
-  std::string error_cases;         // Of a CASE that raises the error of the first test that is NULL.
+  std::vector<std::string> tests;     // The condition is their disjunction.
+  std::string error_cases;            // Of a CASE that raises the error of the first test that is NULL.
+  std::string unsupported_type_test;  // If it is true, one test is NULL, and so is the condition.
 };
 
 ConditionTests build_tests(const Settings& settings, const FilterCondition& condition, const SqlColumnAdders& columns,
@@ -338,6 +345,7 @@ ConditionTests build_tests(const Settings& settings, const FilterCondition& cond
   std::vector<std::string> plain_operands;
   for (const FilterCondition& comparison : condition.list_comparisons()) {
     const ConditionBuilder builder(settings, comparison, columns, source);
+    if (result.unsupported_type_test.empty()) result.unsupported_type_test = builder.get_unsupported_type_test();
     if (condition.comparison != Comparison::kIn || builder.get_plain_operand().empty()) {
       add_test(builder.format_test(), builder);
       continue;
@@ -358,6 +366,8 @@ std::string format_sql_filter(const Settings& settings, const SqlColumnAdders& c
   for (const FilterCondition& condition : settings.filter) {
     const ConditionTests condition_tests = build_tests(settings, condition, columns, source);
     tests.push_back(fmt::format("({})", fmt::join(condition_tests.tests, "\n    OR ")));
+    if (condition_tests.tests.size() > 1 && !condition_tests.unsupported_type_test.empty())
+      tests.back() = fmt::format("if({}, NULL, {})", condition_tests.unsupported_type_test, tests.back());
     errors += condition_tests.error_cases;
   }
   // The conjunction is NULL only if no test is false.

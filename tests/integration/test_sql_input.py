@@ -122,7 +122,9 @@ def test_filter_compares_infinite_text_of_earlier_policy_as_number(batch, thresh
 
 
 @pytest.mark.parametrize("cell", [date(2023, 7, 1), datetime(2023, 7, 1, 10)], ids=["date", "timestamp"])
-@pytest.mark.parametrize(("operator", "text"), [("!=", "unknown"), ("<", "q3"), ("in", ["a", "b"])])
+@pytest.mark.parametrize(
+    ("operator", "text"), [("!=", "unknown"), ("<", "q3"), ("in", ["a", "b"]), ("in", ["2023-07-01", "a"])]
+)
 def test_filter_fails_for_temporal_column_and_text_that_is_no_date(batch, threshold_policy, cell, operator, text):
     batch.set_policy(threshold_policy, [{"column": "day", "op": operator, "text": text}])
     batch.write_file("0.parquet", {"x": [1], "day": [cell]})
@@ -274,6 +276,15 @@ def test_query_ignores_added_file_outside_range_of_pattern(batch):
     batch.write_file("part-1.parquet", {"x": [1]})
     query = batch.export_query(path=batch.data_directory / "part-[0-4].parquet")
     batch.write_file("part-5.parquet", {"x": [2]})
+    assert query_leaves(query) == [2]
+
+
+@pytest.mark.xfail(strict=True, raises=duckdb.Error, reason="the query watches * instead of ? and a negated range")
+@pytest.mark.parametrize("pattern", ["part-?.parquet", "part-[!5].parquet"])
+def test_query_ignores_added_file_that_is_longer_than_pattern(batch, pattern):
+    batch.write_file("part-1.parquet", {"x": [1]})
+    query = batch.export_query(path=batch.data_directory / pattern)
+    batch.write_file("part-10.parquet", {"x": [2]})
     assert query_leaves(query) == [2]
 
 
