@@ -178,11 +178,20 @@ def _convert_index(data: pd.DataFrame) -> dict[str, Column]:
         level = data.index.get_level_values(index)
         if name is None and pd.api.types.is_integer_dtype(level.dtype):
             continue
-        if str(name) in names and level.equals(pd.Index(data.iloc[:, names.index(str(name))])):
+        # The keys of pd.concat give an unnamed level, which may repeat any column.
+        column_indices = [position for position, column in enumerate(names) if name is None or column == str(name)]
+        if any(_has_equal_values(level, data.iloc[:, position]) for position in column_indices):
             continue
         is_distinct = name is not None and str(name) not in names and str(name) not in columns
         columns[str(name) if is_distinct else f"__index_level_{index}__"] = _convert_other_column(level.to_frame(), 0)
     return columns
+
+
+def _has_equal_values(level: pd.Index, column: pd.Series) -> bool:
+    """Compares the first cells before it converts the whole column, because a DataFrame may have thousands."""
+    with contextlib.suppress(TypeError, ValueError, NotImplementedError):  # Such as for float16, or arrays as cells.
+        return all(level[:end].equals(pd.Index(column.iloc[:end])) for end in (100, None))
+    return False
 
 
 def _create_unsupported_column(row_count: int) -> Column:

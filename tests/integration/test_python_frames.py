@@ -411,6 +411,19 @@ def test_evaluation_checks_encoded_column_and_index(data, policy, kind):
 
 
 @pytest.mark.filterwarnings("ignore:.*training")
+@pytest.mark.parametrize("offer_type", [object, "string", "category"])
+def test_evaluation_omits_unnamed_index_level_that_repeats_column(data, policy, offer_type):
+    rows = pd.concat(dict(iter(data.groupby("offer", observed=True)))).astype({"offer": offer_type})
+    rows.insert(0, "half", np.float16(1))
+    rows.insert(0, "vector", [np.zeros(2)] * len(rows))
+    evaluations = [
+        evaluate_policy(policy, table, program=PROGRAM, options=OPTIONS) for table in (rows, rows.droplevel(0))
+    ]
+    assert evaluations[0].document["checked_columns"] == evaluations[1].document["checked_columns"]
+    assert evaluations[0].values.equals(evaluations[1].values)
+
+
+@pytest.mark.filterwarnings("ignore:.*training")
 @pytest.mark.parametrize("options", [["--exclude=delay"], ["--exclude", "delay"]])
 def test_evaluation_accepts_excluded_column_of_any_type(data, policy, options):
     rows = data.assign(delay=pd.Timedelta(1))
