@@ -119,6 +119,7 @@ def test_no_prefix_is_written_into_s3_table(tmp_path):
         )
         files = {f"delta/{path.relative_to(log.directory)}": data for path, data in read_files(log.directory).items()}
         files |= {"plain/a.parquet": files["delta/a.parquet"], "iceberg/metadata/v1.metadata.json": b"{}"}
+        files["lake/iceberg/metadata/v1.metadata.json"] = b"{}"
         for key, data in files.items():
             with file_system.open_output_stream(f"{BUCKET}/{key}") as stream:
                 stream.write(data)
@@ -126,7 +127,7 @@ def test_no_prefix_is_written_into_s3_table(tmp_path):
         job = create_job(input={"paths": [f"s3://{BUCKET}/delta"]})
         parameters_by_kind = {"apply": {"policy": json.loads(worker.run_job(job)), "keys": ["x"]}, "prepare": {}}
         for kind, parameters in parameters_by_kind.items():
-            for key in ["delta/_new", "delta/_delta_log/new/", "iceberg/data/new"]:
+            for key in ["delta/_new", "delta/_delta_log/new/", "iceberg/data/new", "lake//iceberg/new", "/iceberg/new"]:
                 body = {"job": job, "kind": kind, "parameters": parameters | {"output": f"s3://{BUCKET}/{key}"}}
                 response = worker.send_request("POST", "/v1/jobs", body)
                 assert response.status == 400, (kind, key)

@@ -70,10 +70,16 @@ void check_output_bucket(const InputStorage& storage, const std::string& output)
 // allow a listing of the others.
 void check_output_outside_s3_tables(const InputStorage& storage, const std::string& output,
                                     const std::vector<std::string>& input_paths) {
-  const std::string prefix = output.ends_with('/') ? output : output + '/';
+  const std::string spelled_prefix = output.ends_with('/') ? output : output + '/';
+  // `apply` keeps repeated slashes in its keys, and `prepare` merges them.
+  const S3Location merged = merge_slashes(parse_s3_uri(spelled_prefix));
   std::vector<std::string> directories;
-  for (size_t end = prefix.find('/', kS3Scheme.size()); end != std::string::npos; end = prefix.find('/', end + 1))
-    directories.push_back(prefix.substr(0, end + 1));
+  for (const std::string& prefix : {spelled_prefix, fmt::format("{}{}/{}", kS3Scheme, merged.bucket, merged.key)}) {
+    for (size_t end = prefix.find('/', kS3Scheme.size()); end != std::string::npos; end = prefix.find('/', end + 1)) {
+      if (std::string directory = prefix.substr(0, end + 1); std::ranges::count(directories, directory) == 0)
+        directories.push_back(std::move(directory));
+    }
+  }
   const auto is_input = [input_paths](const std::string& directory) {
     return std::ranges::any_of(input_paths, [&](const std::string& path) {
       return split_path(get_table_directory(path)) == split_path(directory);
