@@ -7,6 +7,7 @@ import pyarrow.fs
 import pyarrow.parquet
 import pytest
 from delta_logs import TYPE_NAMES, DeltaLog, create_metadata, create_protocol
+from deployment import Deployment
 from s3_servers import ACCESS_KEY, BUCKET, run_minio
 from support.jobs import create_job, create_table
 from support.program import run_command
@@ -40,6 +41,33 @@ def pin_files(request, tmp_path, s3_variables):
         return run_command(*arguments, exit_code=exit_code, env=os.environ | s3_variables).stderr
 
     return run_inventory
+
+
+@pytest.mark.parametrize("history", ["replacement", "stale_log", "two_replacements", "append", "separate_tables"])
+@pytest.mark.parametrize("is_plain", [False, True])
+def test_files_on_two_workers_must_be_in_one_snapshot(tmp_path, history, is_plain):
+    for index in range(2):
+        log = DeltaLog(tmp_path / f"worker{index}/table")
+        actions = [log.write_file(f"{seed}.parquet", create_table(seed=seed)) for seed in range(3)]
+        log.commit_actions(
+            create_protocol(), create_metadata(TYPE_NAMES), actions[index if history == "separate_tables" else 0]
+        )
+        if history == "append":
+            log.commit_actions(actions[1])
+        elif history != "separate_tables" and (history, index) != ("stale_log", 0):
+            log.commit_actions({"remove": actions[0]["add"]}, actions[1])
+        if history == "two_replacements":
+            log.commit_actions({"remove": actions[1]["add"]}, actions[2])
+        (log.directory / f"{1 - index}.parquet").unlink()
+    paths = ["local://table/0.parquet", f"{log.directory if is_plain else 'local://table'}/1.parquet"]
+    job = create_job(input={"paths": paths, "expected_row_count": 2400})
+    with Deployment(tmp_path) as deployment:
+        workers = [deployment.start_worker("--data-directory", tmp_path / f"worker{index}") for index in range(2)]
+        response = workers[1].send_request("POST", "/v1/inventories", {"job": job})
+    if history in ("append", "separate_tables"):
+        assert response.status in (200, 201), response.body
+    else:
+        assert "no retained snapshot has more than 1" in response.document["error"]
 
 
 def test_delta_files_are_refused_once_their_table_changes_their_rows(pin_files, tmp_path):

@@ -1,7 +1,9 @@
 #include "input/inspection/named_table_files.h"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
+#include <ranges>
 #include <set>
 #include <unordered_map>
 #include <unordered_set>
@@ -9,6 +11,7 @@
 #include "common/canonical_json.h"
 #include "input/inspection/named_file_markers.h"
 #include "input/inspection/table_resolution.h"
+#include "input/inventory/path_index.h"
 #include "input/parquet/table_columns.h"
 #include "input/paths/file_uri.h"
 #include "input/tables/delta/delta_snapshot.h"
@@ -46,14 +49,39 @@ std::optional<std::string> find_mapping_difference(const InputStorage& storage, 
   return std::nullopt;
 }
 
+// Returns the identities that the local:// and plain `paths` have on this worker, whether or not it has the files.
+// Returns none without a local:// path, because one call then checks all files of the job.
+std::set<std::string> list_path_identities(const InputStorage& storage, const std::vector<std::string>& paths) {
+  std::set<std::string> identities;
+  if (storage.data_directory.empty() || std::ranges::none_of(paths, is_local_uri)) return identities;
+  const std::filesystem::path data_directory = std::filesystem::absolute(storage.data_directory);
+  for (const std::string& path : paths) {
+    // A plain path is not resolved, because its mount may block on this worker.
+    identities.insert(is_local_uri(path) ? identify_file(resolve_file_path(normalize_local_uri(path), data_directory))
+                                         : normalize_spelling(path));
+  }
+  return identities;
+}
+
 // A removed file and its replacement have the same rows. Both may remain after their snapshots have expired.
+// Other workers may hold files of `path_identities`. Those count only if this table's history names them, because each
+// worker may have a table of its own at `root`.
 void check_coexistence(const InputStorage& storage, const std::string& root, const TableSnapshot& snapshot,
-                       const std::vector<const NamedFile*>& files, FileListMemory& memory) {
+                       const std::vector<const NamedFile*>& files, const std::set<std::string>& path_identities,
+                       FileListMemory& memory) {
   std::unordered_map<std::string, size_t> indices;
   for (const NamedFile* file : files) indices.emplace(identify_file(file->location), indices.size());
-  const auto find_index = [&](const std::string& uri) {
+  const size_t held_count = indices.size();
+  const std::string prefix = identify_file(root);  // Ends in a slash.
+  for (auto entry = path_identities.lower_bound(prefix); entry != path_identities.end() && entry->starts_with(prefix);
+       ++entry)
+    indices.emplace(*entry, indices.size());
+  std::vector<std::atomic<bool>> is_in_history(indices.size());
+  const auto find_index = [&](const std::string& uri) -> std::optional<size_t> {
     const auto entry = indices.find(identify_file(uri));
-    return entry == indices.end() ? std::nullopt : std::optional(entry->second);
+    if (entry == indices.end()) return std::nullopt;
+    is_in_history[entry->second] = true;
+    return entry->second;
   };
   const ListedFiles listed{indices.size(), find_index};
   std::set<size_t> live_indices;
@@ -66,16 +94,19 @@ void check_coexistence(const InputStorage& storage, const std::string& root, con
           ? count_coexisting_delta_files(storage, root, snapshot.description.snapshot.version.value_or(0),
                                          std::move(live_indices), listed, memory)
           : count_coexisting_iceberg_files(storage, root, listed, memory);
-  if (count >= listed.count) return;
+  const size_t file_count = held_count + std::ranges::count(is_in_history | std::views::drop(held_count), true,
+                                                            [](const auto& flag) { return flag.load(); });
+  if (file_count == 1 || count >= file_count) return;
   throw_refused(
       "cannot read {} files of the table {} by themselves: no retained snapshot has more than {} of them, so they may "
       "repeat rows or have deleted ones; set input.paths to the table, and input.snapshot for an earlier snapshot, or "
       "move the files out of its directory",
-      listed.count, quote_text(root), count);
+      file_count, quote_text(root), count);
 }
 
 void check_listed_files(const InputStorage& storage, const std::string& root, TableFormat format,
-                        const std::vector<const NamedFile*>& files, FileListMemory& memory) {
+                        const std::vector<const NamedFile*>& files, const std::set<std::string>& path_identities,
+                        FileListMemory& memory) {
   const TableSnapshot snapshot = resolve_snapshot(storage, root, format, {.accepts_newest_metadata = true}, memory);
   std::unordered_map<std::string, const TableDataFile*> files_by_identity;
   for (const TableDataFile& file : snapshot.files) files_by_identity[identify_file(file.uri)] = &file;
@@ -100,7 +131,7 @@ void check_listed_files(const InputStorage& storage, const std::string& root, Ta
         quote_text(file.uri), *difference, quote_text(root));
   });
   FileListMemory history_memory(memory, estimate_snapshot_memory(snapshot));
-  check_coexistence(storage, root, snapshot, files, history_memory);
+  check_coexistence(storage, root, snapshot, files, path_identities, history_memory);
 }
 
 // A directory above named Parquet files.
@@ -135,9 +166,11 @@ void check_table_file_list(const InputStorage& storage, std::span<const InputFil
   std::vector<NamedFile> named_files = list_named_files(storage, files, input.paths);
   FileListMemory table_memory(memory, estimate_file_list_memory(files));
   std::unordered_set<const InputFile*> table_files;
+  std::optional<std::set<std::string>> path_identities;
   for (const auto& [directory, directory_files, format] : probe_ancestors(storage, named_files)) {
     if (!format || !has_commits(storage, directory, *format)) continue;
-    check_listed_files(storage, directory, *format, directory_files, table_memory);
+    if (!path_identities) path_identities = list_path_identities(storage, input.paths);
+    check_listed_files(storage, directory, *format, directory_files, *path_identities, table_memory);
     for (const NamedFile* file : directory_files) table_files.insert(file->file);
   }
   if (!reader_rules::kTableFileChecks.applies_to(input.reader_version)) return;
