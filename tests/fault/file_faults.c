@@ -158,6 +158,7 @@ ssize_t read(int descriptor, void* buffer, size_t size) {
 // Returns the offset from which to read, or -1 if the read fails with errno.
 static off_t begin_read(int descriptor, off_t offset) {
   block_while_enabled("blocked_read", descriptor);
+  if (match_descriptor("slow_read", descriptor)) usleep(200000);
   if (match_descriptor("crash_on_read", descriptor)) abort();
   if (match_descriptor("read_error", descriptor)) return return_error(EIO);
   // Longer than a worker withholds the rows that it has failed to read.
@@ -167,6 +168,10 @@ static off_t begin_read(int descriptor, off_t offset) {
 
 static ssize_t end_read(int descriptor, void* buffer, ssize_t read_size) {
   if (read_size > 0 && match_descriptor("flipped_bit", descriptor)) ((char*)buffer)[read_size / 2] ^= 4;
+  // The Parquet footer of a generated file stays valid.
+  if (read_size > 0 && match_descriptor("flipped_column_name", descriptor)) {
+    for (char* name; (name = memmem(buffer, read_size, "f0001", 5)) != NULL;) *name ^= 4;
+  }
   return read_size;
 }
 

@@ -103,6 +103,19 @@ def test_copy_that_fails_without_a_change_of_status_is_not_counted(holders, file
     assert list_names(holders.directories[2]) == {holders.paths[0].name}
 
 
+@pytest.mark.parametrize("fault", ["flipped_bit", "flipped_column_name", "read_error"])
+def test_column_order_is_read_from_an_intact_copy_if_a_failing_holder_responds_first(holders, file_faults, fault):
+    workers = [holders.add_worker(holders.paths, launcher=file_faults.launcher) for _ in range(2)]
+    with file_faults.enable_fault("slow_read", f"*/disk1/*/{holders.paths[-1].name}"):
+        job = holders.pin_inventory(workers[0])
+    # The new status makes the intact holder read this copy again.
+    (holders.directories[0] / "loans/night" / holders.paths[-1].name).touch()
+    with file_faults.enable_fault("slow_read", f"*/disk0/*/{holders.paths[-1].name}"):
+        # The fault is not injected if the intact holder still responds first.
+        (file_faults.directory / fault).symlink_to(f"*/disk1/*/{holders.paths[0].name}")
+        assert holders.pin_inventory(workers[0]) == job
+
+
 def test_cited_inventory_keeps_its_reader_version_and_files(holders):
     worker = holders.add_worker(holders.paths)
     holders.job_path.write_text(json.dumps(replace_input(holders.job, reader_version=5)))

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "input/cells/value_text.h"
+#include "input/inventory/content_digest.h"
+#include "input/inventory/replica_reader.h"
 #include "input/io/file_memo.h"
 #include "input/parquet/parquet_footer.h"
 #include "input/paths/file_uri.h"
@@ -23,7 +25,13 @@ std::vector<std::string> read_column_names(const InputStorage& storage, const In
     // later returns other bytes. Replication and the readers detect that.
     constexpr size_t kMaxEntryCount = 8;
     static FileMemo<std::vector<std::string>> memo(kMaxEntryCount);
-    return memo.find_or_compute(file.uri, fetch_file_status(file.uri, storage), storage, {}, read_names);
+    const FileStatus status = fetch_file_status(file.uri, storage);
+    return memo.find_or_compute(file.uri, status, storage, {}, [&](const FileReader& reader) {
+      if (!is_content_digest(file.version)) return read_names(reader);
+      // The digest may have been memoized before the replica became corrupt.
+      return read_names(*create_replica_reader(open_file(file.uri, status, storage),
+                                               std::make_shared<ReplicaVerifier>(file.version)));
+    });
   }
   const std::unique_ptr<FileReader> reader = open_file(file.uri, {file.version, file.size_bytes}, storage);
   std::vector<std::string> names;

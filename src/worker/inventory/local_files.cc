@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <exception>
 #include <map>
 #include <mutex>
 #include <set>
@@ -215,8 +216,20 @@ class LocalFileCollector {
       if (!first_index || files_[index].uri < files_[*first_index].uri) first_index = index;
     }
     if (!first_index) return {};
-    const ColumnOrderRequest request{job_document_, files_[*first_index]};
-    return pool_.send_request(workers_[holder_indices_[*first_index]], InspectionPool::encode_request(request));
+    // Any intact replica has the order. Their holders are in the order of their responses.
+    std::exception_ptr first_error;
+    for (size_t index = *first_index; index < files_.size(); ++index) {
+      if (files_[index].uri != files_[*first_index].uri) continue;
+      const WorkerIdentity& holder = workers_[holder_indices_[index]];
+      try {
+        return pool_.send_request(holder,
+                                  InspectionPool::encode_request(ColumnOrderRequest{job_document_, files_[index]}));
+      } catch (const Error& error) {
+        log_warning({}, "cannot read the column order on worker={}: {}", holder.api_address, error.what());
+        if (!first_error) first_error = std::current_exception();
+      }
+    }
+    std::rethrow_exception(first_error);
   }
 
   // The inventory is valid without the digests.
