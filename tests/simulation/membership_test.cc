@@ -92,7 +92,7 @@ TEST_P(RowGroupJoinTest, LosesLittleToARollingRestartWithinAStep) {
 
 // With tasks of full length, a worker must still leave the job before its process exits.
 TEST_P(RowGroupJoinTest, LeavesWithinTheDrainTimeout) {
-  constexpr Seconds kDrainTimeout = 15;
+  constexpr Seconds kDrainTimeout = 12;
   for (const uint32_t tile_count : {200, 400}) {
     SimulatedCluster cluster(create_options(12, tile_count, GetParam()));
     measure_second_step(cluster, [&] {

@@ -33,8 +33,9 @@
 namespace exactsplit {
 namespace {
 
-// These three and kLogFlushTimeout leave 1.5 s of the 20 s within which a worker promises to exit.
-constexpr std::chrono::seconds kDrainTimeout{15};
+// These three and kLogFlushTimeout leave 4.5 s of the 20 s within which a worker promises to exit. An overloaded
+// machine needs seconds to deliver the signal, to wake the threads and to release the process's memory.
+constexpr std::chrono::seconds kDrainTimeout{12};
 constexpr std::chrono::seconds kLeaseReleaseTimeout{1};
 constexpr std::chrono::milliseconds kFrameFlushTimeout{250};  // Part of kStopTimeout.
 constexpr std::chrono::seconds kStopTimeout{2};
