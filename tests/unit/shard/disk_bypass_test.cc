@@ -81,6 +81,21 @@ TEST(DiskBypassTest, DiscardsBlocksThatDecodeFasterThanSharedDiskBeforeAnyWait) 
   EXPECT_FALSE(bypass.should_bypass(kShard, "expensive", {is_false, is_false, is_false}));
 }
 
+// A typical disk takes hours for this many rows.
+TEST(DiskBypassTest, AccessBypassesDiskAfterTimingCheapInputRead) {
+  constexpr RowRange kLargeShard{0, uint64_t{1} << 40};
+  const std::string name = "a";
+  const Storage storage;
+  DiskBypass bypass(/*disk_thread_count=*/16);
+  DiskBypass::ColumnAccess access(bypass, kLargeShard, name, /*was_read=*/false, storage.get_location());
+  EXPECT_FALSE(access.is_bypassed());
+  access.start_input_read();
+  access.finish_input_read();
+  EXPECT_TRUE(access.is_bypassed());
+  access.finish_read();
+  EXPECT_TRUE(bypass.should_bypass(kLargeShard, name, storage.get_location()));
+}
+
 TEST(DiskBypassTest, SpillsCheapColumnsIfFewThreadsShareDisk) {
   for (const uint32_t thread_count : {0, 2}) {
     DiskBypass bypass(thread_count, /*cache_share=*/2);
