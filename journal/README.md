@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their measurements, what failed, and the choice. Entries
 describe the code at their time. [bugs/](bugs/) has one entry for each bug, named by its subject. Models wrote this project: the testers and
-reviewers in these entries are model instances that did not write the code in question.
+reviewers in these entries are model instances that did not write the code in question. [Verdicts on the known bugs of release 0.6.0](known-bugs.md) lists what is fixed and what is open.
 
 ## The search
 
@@ -132,6 +132,8 @@ reviewers in these entries are model instances that did not write the code in qu
 - [Checks that ignore names](name-blind-checks.md)
 - [Confounding that no single column shows](joint-confounding.md)
 - [One path for the checks of labels, amounts and weights](outcome-levels.md)
+- [Confounding along the fractional part of a number](fractional-parts.md)
+- [An evaluation's checks in training](training-checks.md)
 - [Checking propensities without a feature](propensity-calibration.md)
 - [Recognizing training rows](training-overlap.md)
 - [The cost of an evaluation](evaluation-cost.md)
@@ -145,6 +147,7 @@ reviewers in these entries are model instances that did not write the code in qu
 - [SQL for PostgreSQL and Spark](sql-dialects.md)
 - [The Python client runs the program's commands](python-commands.md)
 - [The exported SQL owns its scan](sql-scan.md)
+- [Drift checks in exported SQL](sql-drift.md)
 - [The HTTP server](http-server.md)
 - [The trace](trace.md)
 - [Process start](process-start.md)
