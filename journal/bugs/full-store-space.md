@@ -12,4 +12,4 @@
 
 **Test.** `test_run_that_frees_nothing_leaves_space_for_the_next`, `test_revokes_token_on_full_volume` and `CountsAllJobsIfConcurrentTombstonesLackSpace`.
 
-On a MinIO that had filled its own tmpfs, `gc` removed three jobs in 30 s, and `token revoke` took 29 s, in one run each. That needed the client's long request: with the short one, it gave up after 40 s.
+On a MinIO that had filled its own tmpfs, `gc` removed three jobs in 30 s, and `token revoke` took 29 s, in one run each. That needed a longer request: with the short one, it gave up after 40 s. It has [a bound](revocation-waits-for-one-worker.md).

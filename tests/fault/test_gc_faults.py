@@ -136,6 +136,16 @@ def test_revokes_token_on_full_volume(tmp_path, has_earlier_run):
         assert other_path.with_name("ballast").exists() or not has_earlier_run
 
 
+def test_revokes_token_through_another_worker_if_the_writes_of_the_first_block(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        blocked_worker, worker = deployment.start_worker(launcher=file_faults.launcher), deployment.start_worker()
+        user = create_user(deployment, worker, "alice", "analyst", ["/data"])
+        addresses = f"{blocked_worker.address},{worker.address}"
+        with file_faults.enable_fault("blocked_sync", f"{deployment.store}/*"):
+            deployment.read_output("token", "revoke", "alice", "--timeout", "30s", "--cluster", addresses)
+            assert user.send_request("GET", "/v1/jobs").status == 403
+
+
 @pytest.mark.parametrize("pattern", ["manifests/*", "inventories/*"])
 @pytest.mark.parametrize("prefix", ["", "outcomes/objects/"])
 def test_bundle_survives_one_corrupt_object_after_gc(tmp_path, prefix, pattern):

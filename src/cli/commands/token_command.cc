@@ -71,9 +71,12 @@ void revoke_tokens(const TokenOptions& options) {
   nlohmann::json body{{"name", options.name}};
   if (!options.id.empty()) body["id"] = options.id;
   // On a full S3 store, the worker frees space only after its first write has timed out.
-  const auto response = nlohmann::json::parse(
+  // A worker whose writes block still answers probes, so part of the timeout is left for the others.
+  constexpr std::chrono::milliseconds kMaxProcessingTime{40'000};
+  const nlohmann::json response =
       ClusterClient(options.cluster)
-          .send_long_request({.method = "POST", .path = "/v1/tokens/revoke", .body = body.dump()}));
+          .request_json({.method = "POST", .path = "/v1/tokens/revoke", .body = body.dump()},
+                        std::min(kMaxProcessingTime, options.cluster.timeout / 2));
   print_tokens(options, response);
   if (response.at("tokens").empty())
     fmt::println(stderr, "warning: no readable token has name={:?}; check its spelling", options.name);
