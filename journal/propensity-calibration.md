@@ -31,7 +31,7 @@ At first, [any condition on the treatment, or one such stratum, skipped the whol
 | A second step over the remaining strata (chosen) | Costs a pass only if a stratum is omitted |
 
 After a stratum with several treatments is omitted, the second pair is dropped. A small stratum of a 45/45/10 trial does not show the removal, and 0.45 + 0.45 would then be a contradiction.
-Files that a partition on the treatment prunes are never read, so their rows count as deleted from the files, and that pair is dropped too.
+A condition on the treatment [prunes no file](bugs/pruned-treatment-refused.md) of such a job.
 
 The reference refused none of 90 tables with true propensities and a filter: 300, 1,000 and 10,000 rows, with a third treatment of 0.4% to 10%, in one segment, or with a probability for each row.
 

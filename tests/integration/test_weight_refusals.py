@@ -172,11 +172,28 @@ def test_true_propensities_pass_if_a_filter_removes_a_treatment(cluster, tmp_pat
     assert contains_zero(estimate_uplift(cluster, tmp_path, job, sample, "--filter", "offer != call"))
 
 
-def test_true_propensities_pass_if_a_filter_prunes_the_partition_of_a_treatment(cluster, tmp_path):
+def test_true_propensities_pass_if_a_filter_removes_the_partition_of_a_treatment(cluster, tmp_path):
     rows = create_rows_of_three_treatments((0.3, 0.6, 0.1)).head(1000)
     rows.to_parquet(tmp_path / "data", partition_cols=["offer"], index=False)
     (tmp_path / "job.json").write_text(json.dumps(LOGGED_JOB | {"input": {"paths": ["data"], "filter": [CALL_FILTER]}}))
     assert json.loads(cluster.compute_policy(tmp_path / "job.json"))["row_count"] == sum(rows.offer != "call")
+
+
+@pytest.mark.parametrize("shares", [SEGMENT_SHARES, (0.3, 0.3, 0.4)], ids=["segment", "frequent"])
+def test_partitions_by_treatment_do_not_change_the_calibration_test(cluster, tmp_path, shares):
+    rows = create_rows_of_three_treatments(shares)
+    policy_path = train_policy(cluster, tmp_path / "file", FILTERED_JOB, rows)
+    unweighted_path = train_policy(cluster, tmp_path / "unweighted", JOB, create_rows(seed=2))
+    rows.to_parquet(tmp_path / "data", partition_cols=["offer"], index=False)
+    process = cluster.run_job(write_job(tmp_path, FILTERED_JOB))
+    assert process.stdout == policy_path.read_text() and "calibration" not in process.stderr
+    for command in [
+        ["evaluate", policy_path],
+        ["evaluate", unweighted_path, "--propensity=p"],
+        ["diff", "--value", policy_path, unweighted_path],
+    ]:
+        output = run_command(*command, tmp_path / "data", "--filter", "offer != call", *cluster.arguments).stdout
+        assert "calibration" not in output
 
 
 def create_rows_with_the_probability_of_the_offer():

@@ -1,6 +1,7 @@
 #include "jobs/checks/weight_validation.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <functional>
 #include <mutex>
@@ -275,13 +276,6 @@ TreatmentSums reconcile_removed_rows(const StratumCells& cells, const Rational& 
   return {};
 }
 
-// Returns whether a condition on the treatment may have pruned files, whose rows are not counted.
-bool may_prune_treatments(const JobContext& context) {
-  const Settings& settings = context.job->settings;
-  return context.dataset->get_pruned_row_count() > 0 && has_treatment_filter(settings) &&
-         context.dataset->find_partition_key(0, settings.treatment.column.value());
-}
-
 // Returns the empty string unless the propensities contradict the treatments.
 std::string describe_miscalibration(const Settings& settings, const CalibrationInput& input) {
   const std::optional<Miscalibration> finding = find_miscalibration(input, settings.treatment.design_effect);
@@ -295,7 +289,31 @@ std::string describe_miscalibration(const Settings& settings, const CalibrationI
       finding->implied_weight / kWeightScale, 1 - finding->min_propensity, finding->observed_weight / kWeightScale);
 }
 
+bool estimates_with_propensities(const nlohmann::json& parameters) {
+  using Pointer = nlohmann::json::json_pointer;
+  const auto has_string = [&](const char* path) {
+    return parameters.contains(Pointer(path)) && parameters.at(Pointer(path)).is_string();
+  };
+  const bool estimates_value = !parameters.contains("old_policy") || parameters.value("value", false);
+  return estimates_value && parameters.value("check_balance", true) &&
+         std::ranges::any_of(std::array{"/propensity_column", "/policy/settings/treatment/propensity_column",
+                                        "/old_policy/settings/treatment/propensity_column"},
+                             has_string);
+}
+
 }  // namespace
+
+std::vector<FilterCondition> list_pruning_conditions(const Job& job, const nlohmann::json& parameters,
+                                                     const Settings* policy_settings) {
+  const Settings& settings = policy_settings != nullptr ? *policy_settings : job.settings;
+  const bool checks_propensities = policy_settings != nullptr ? estimates_with_propensities(parameters)
+                                                              : settings.sums && settings.sums->propensity_column &&
+                                                                    settings.treatment.check_balance;
+  std::vector<FilterCondition> conditions = job.settings.filter;
+  if (checks_propensities && !job.input.is_replay_before_release_07())
+    std::erase_if(conditions, [&](const auto& condition) { return condition.column == settings.treatment.column; });
+  return conditions;
+}
 
 std::unique_ptr<Step> WeightValidation::create_step(const JobContext& context, double progress) const {
   const Settings& settings = context.job->settings;
@@ -369,7 +387,7 @@ void WeightValidation::apply_decision(const JobContext& context, const ResultEnt
     uncalibrated_stratum_count += strata.size();
     return;
   }
-  input.may_lack_treatment = may_lack_treatment || may_prune_treatments(context);
+  input.may_lack_treatment = may_lack_treatment;
   if (const std::string finding = describe_miscalibration(settings, input); !finding.empty())
     throw_contradiction(finding);
 }

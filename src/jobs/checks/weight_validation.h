@@ -7,10 +7,16 @@
 #include <string_view>
 #include <vector>
 
+#include "model/job.h"
 #include "step/job_context.h"
 #include "step/step.h"
 
 namespace exactsplit {
+
+// Returns the conditions of the job's filter that may prune files. The calibration test counts the rows that those on
+// the treatment remove. `policy_settings` are those of an evaluation or a comparison, and else null. Thread-safe.
+std::vector<FilterCondition> list_pruning_conditions(const Job& job, const nlohmann::json& parameters,
+                                                     const Settings* policy_settings);
 
 // The checks of docs/amounts.md that need only the weights, the propensities and the treatments. They are a
 // repeated stage: if some strata lack a logged treatment, a second step counts the others. Not thread-safe.

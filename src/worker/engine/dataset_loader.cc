@@ -11,6 +11,7 @@
 #include "input/inventory/inventory.h"
 #include "input/io/cache_generation.h"
 #include "input/io/input_path.h"
+#include "jobs/checks/weight_validation.h"
 #include "jobs/memory/memory_demand.h"
 #include "model/policy.h"
 #include "step/program_traits.h"
@@ -70,9 +71,11 @@ std::shared_ptr<Dataset> DatasetLoader::create_dataset(const std::shared_ptr<con
                                      policy ? &policy->settings : nullptr, is_pruned);
   };
   std::shared_ptr<Dataset> dataset = open_dataset({});
-  const std::vector<bool> is_pruned = traits.uses_filtered_rows(record->parameters, *job)
-                                          ? std::vector<bool>()
-                                          : find_pruned_files(*dataset, job->settings.filter);
+  const Settings* evaluated_settings = policy && !traits.writes_output ? &policy->settings : nullptr;
+  const std::vector<bool> is_pruned =
+      traits.uses_filtered_rows(record->parameters, *job)
+          ? std::vector<bool>()
+          : find_pruned_files(*dataset, list_pruning_conditions(*job, record->parameters, evaluated_settings));
   if (!is_pruned.empty()) {
     dataset.reset();
     dataset = open_dataset(is_pruned);
