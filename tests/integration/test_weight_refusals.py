@@ -196,6 +196,17 @@ def test_partitions_by_treatment_do_not_change_the_calibration_test(cluster, tmp
         assert "calibration" not in output
 
 
+@pytest.mark.xfail(strict=True, reason="these removed rows are ignored, as if they were deleted from the files")
+@pytest.mark.parametrize("has_propensities", [False, True], ids=["no propensity", "beside rows outside the trial"])
+def test_true_propensities_pass_if_a_filter_removes_uncounted_rows_of_a_segment(cluster, tmp_path, has_propensities):
+    rows = create_rows_of_three_treatments(SEGMENT_SHARES)
+    if has_propensities:
+        rows = pd.concat([rows, rows.head(3000).assign(offer="call", p=0.5)])
+    else:
+        rows["p"] = rows.p.where(rows.offer != "call")
+    cluster.compute_policy(write_rows(tmp_path, FILTERED_JOB, rows))
+
+
 def create_rows_with_the_probability_of_the_offer():
     probabilities = (0.3 + 0.4 * RISKS).round(4)
     return create_rows(probabilities).assign(p=probabilities, year=2024, band="low")
