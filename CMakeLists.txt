@@ -12,13 +12,14 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=
 
 include(cmake/compiler_check.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/components.cmake)
 enable_testing()
 
 # Each component depends only on those above it.
 add_component(common nlohmann_json::nlohmann_json spdlog::spdlog OpenSSL::Crypto xxhash double-conversion gmpxx gmp mpfr)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  set_source_files_properties(src/common/checksum_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
+  set_source_files_properties(src/common/checksum_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2 SKIP_PRECOMPILE_HEADERS ON)
 endif()
 set_source_files_properties(src/common/release.cc PROPERTIES COMPILE_DEFINITIONS EXACTSPLIT_VERSION="${PROJECT_VERSION}")
 add_component(model exactsplit_common utf8proc)

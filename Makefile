@@ -15,10 +15,8 @@ LIST_FILES := git ls-files --cached --others --exclude-standard
 export CONDA_PREFIX := $(or $(realpath .env),$(CURDIR)/.env)
 export PATH := $(CONDA_PREFIX)/bin:$(PATH)
 export EXACTSPLIT_PROGRAM := $(CURDIR)/$(PROGRAM)
-# Checkouts in different directories share ccache entries, although each has its own copy of the compilers.
-export CCACHE_BASEDIR := $(CURDIR)
-export CCACHE_NOHASHDIR := true
-export CCACHE_COMPILERCHECK := %compiler% -dumpfullversion -dumpversion
+# Without this, ccache skips every file that uses a precompiled header.
+export CCACHE_SLOPPINESS := pch_defines,time_macros
 export AWS_EC2_METADATA_DISABLED := true
 export MINIO_UPDATE := off
 export MINIO_CALLHOME_ENABLE := off
@@ -52,7 +50,7 @@ configure: environment
 	cmake --preset $(PRESET) --log-level=WARNING
 
 generate: configure
-	ninja -C $(BUILD_DIRECTORY) exactsplit_proto
+	ninja -C $(BUILD_DIRECTORY) exactsplit_proto precompiled_headers
 
 build-all: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) -k 0

@@ -31,3 +31,7 @@ add_executable(mutation_test membership_mutation_test.cc mutation_test.cc)
 target_link_libraries(mutation_test PRIVATE exactsplit_simulator)
 add_test(NAME mutation COMMAND mutation_test)
 set_tests_properties(mutation PROPERTIES LABELS simulation ENVIRONMENT ${malloc_tunables})
+
+foreach(target exactsplit_simulator simulation_test mutation_test)
+  use_precompiled_header(${target} protocol_test)
+endforeach()
