@@ -36,6 +36,6 @@ core, was a mistake: on the cluster the next search then took 43 to 47 s, agains
 
 ## Limits
 
-- A poll does not know the edges. A search with another manifest takes the stored groups for its own, and fetches their blocks.
+- A poll did not know the edges. [It now does](block-layouts.md), for searches of `local://` files.
 - Without room for one copy, `prepare` still sends the blocks that it then discards.
 - One copy at 2 to 3 core-ns a byte of tunnel, at each end, is a floor for the shuffle that no pipelining removes.

@@ -17,7 +17,7 @@
 namespace exactsplit {
 namespace {
 
-constexpr ByteView kObjectFormat = "blocks 1\n";
+constexpr ByteView kObjectFormat = "blocks 2\n";
 constexpr std::chrono::seconds kRequestTimeout{10};
 constexpr std::chrono::seconds kPrefetchLifetime{5};
 constexpr int kMaxFailureCount = 3;
@@ -28,7 +28,8 @@ constexpr uint64_t kMaxPrefetchCount = 32;
 std::string get_stripe_prefix(const BlockKey& key) { return fmt::format("{:016x}/", hash_key_part(key.stripe)); }
 
 std::string get_group_prefix(const BlockKey& key) {
-  return fmt::format("{}{}-", get_stripe_prefix(key), key.column_group);
+  return fmt::format("{}rows{}-{}-group{}-", get_stripe_prefix(key), key.coverage.first_row, key.coverage.end_row,
+                     key.column_group);
 }
 
 std::string get_object_name(std::span<const BlockKey> keys) {
@@ -65,6 +66,9 @@ Bytes encode_block_object(std::span<const ArchivedBlock> blocks) {
     writer.write_string(block.key.stripe);
     writer.write_string(block.key.column);
     writer.write_fixed(block.key.column_group);
+    writer.write_fixed(block.key.coverage.first_row);
+    writer.write_fixed(block.key.coverage.end_row);
+    writer.write_fixed(block.key.coverage.column_tag);
     writer.write_string(block.content);
   }
   return writer.take_bytes();
@@ -75,8 +79,13 @@ std::vector<ArchivedBlock> decode_block_object(ByteView bytes) {
     throw_internal("cannot decode blocks: expected the format {:?}", kObjectFormat);
   std::vector<ArchivedBlock> blocks;
   for (ByteReader reader(bytes.substr(kObjectFormat.size())); !reader.is_at_end();) {
-    blocks.push_back({{Bytes(reader.read_string()), Bytes(reader.read_string()), reader.read_fixed<uint32_t>()},
-                      reader.read_string()});
+    BlockKey key;
+    key.stripe = reader.read_string();
+    key.column = reader.read_string();
+    key.column_group = reader.read_fixed<uint32_t>();
+    key.coverage = {reader.read_fixed<uint32_t>(), reader.read_fixed<uint32_t>(), reader.read_fixed<uint16_t>()};
+    const ByteView content = reader.read_string();
+    blocks.push_back({std::move(key), content});
   }
   return blocks;
 }

@@ -27,13 +27,13 @@ struct ArchivedBlock {
   ByteView content;
 };
 
-// An object has blocks of one stripe and column group, each with its whole key, under the Store's checksum.
+// An object has blocks of the same rows and column group, each with its whole key, under the Store's checksum.
 Bytes encode_block_object(std::span<const ArchivedBlock> blocks);
 // The contents refer to `bytes`. Throws kInternal if those are malformed.
 std::vector<ArchivedBlock> decode_block_object(ByteView bytes);
 
-// One job's access to blocks in shared storage, as objects named STRIPE/COLUMN_GROUP-KEYS. Each stripe is listed once.
-// A read that fails or times out is a miss, and after a few of them the archive counts as empty. Thread-safe.
+// One job's access to blocks in shared storage, as objects named STRIPE/ROWS-COLUMN_GROUP-KEYS. Each stripe is listed
+// once. A read that fails or times out is a miss, and after a few of them the archive counts as empty. Thread-safe.
 class BlockArchive {
  public:
   using Importer = std::function<void(const ArchivedBlock&)>;

@@ -103,7 +103,19 @@ std::optional<BlockLocation> BlockIndex::find_block(BlockId id) const {
   return block->second;
 }
 
-void BlockIndex::start_job(BlockUsage& usage) { running_jobs_.insert(&usage); }
+std::optional<BlockLocation> BlockIndex::use_block(BlockId id) {
+  const auto stripe = stripes_.find(id.stripe);
+  if (stripe == stripes_.end()) return std::nullopt;
+  const auto block = stripe->second.find(id.column);
+  if (block == stripe->second.end()) return std::nullopt;
+  block->second.use_number = ++use_count_;
+  return block->second;
+}
+
+void BlockIndex::start_job(BlockUsage& usage) {
+  usage.initial_use_count = use_count_;
+  running_jobs_.insert(&usage);
+}
 
 void BlockIndex::finish_job(BlockUsage& usage) {
   running_jobs_.erase(&usage);
@@ -113,6 +125,33 @@ void BlockIndex::finish_job(BlockUsage& usage) {
   for (const SegmentPointer& segment : segments_) {
     if (!usage.segments.contains(segment) && shares_stripe(*segment, usage)) segment->is_stale = true;
   }
+  list_stale_blocks(usage);
+}
+
+// A block of no column is small, and may have served the job from a copy in memory.
+void BlockIndex::list_stale_blocks(const BlockUsage& usage) {
+  // Another running job may have used a block before this one began.
+  stale_use_count_ = usage.initial_use_count;
+  for (const BlockUsage* other : running_jobs_) {
+    if (!other->segments.empty()) stale_use_count_ = std::min(stale_use_count_, other->initial_use_count);
+  }
+  stale_blocks_.clear();
+  for (const auto& [stripe, blocks] : stripes_) {
+    for (const auto& [column, location] : blocks) {
+      if (location.use_number <= stale_use_count_ && location.entry.column_group < kExpendableGroup &&
+          location.segment->is_own && usage.segments.contains(location.segment)) {
+        stale_blocks_.push_back(location.entry.id);
+      }
+    }
+  }
+}
+
+std::optional<BlockLocation> BlockIndex::select_stale_block() {
+  for (; !stale_blocks_.empty(); stale_blocks_.pop_back()) {
+    std::optional<BlockLocation> location = find_block(stale_blocks_.back());
+    if (location && location->use_number <= stale_use_count_) return location;
+  }
+  return std::nullopt;
 }
 
 bool BlockIndex::mark_used(BlockUsage& usage, const SegmentPointer& segment) {
@@ -147,7 +186,7 @@ std::optional<BlockLocation> BlockIndex::select_surplus_block(BlockUsage& usage)
   if (surplus.exported_groups_.empty() && surplus.other_groups_.empty()) return std::nullopt;
   for (auto stripe = usage.stripes.begin(); surplus.listed_stripes_.size() < usage.stripes.size(); ++stripe) {
     if (!surplus.listed_stripes_.insert(*stripe).second || !stripes_.contains(*stripe)) continue;
-    for (const auto& [segment, entry] : stripes_.at(*stripe) | std::views::values) {
+    for (const auto& [segment, entry, use_number] : stripes_.at(*stripe) | std::views::values) {
       if (segment->is_own && entry.column_group < kExpendableGroup)
         surplus.blocks_[entry.column_group % ColumnGroupSet().size()].push_back(entry.id);
     }
@@ -178,7 +217,7 @@ uint64_t BlockIndex::sum_evictable_bytes(uint64_t max_bytes) const {
 }
 
 uint64_t BlockIndex::estimate_memory_bytes() const {
-  constexpr uint64_t kBytesPerBlock = 112;
+  constexpr uint64_t kBytesPerBlock = 144;
   constexpr uint64_t kBytesPerSegment = 2048;
   return own_block_count_ * kBytesPerBlock + own_segment_count_ * kBytesPerSegment;
 }
@@ -196,6 +235,41 @@ std::vector<uint32_t> BlockIndex::count_column_groups(uint64_t stripe) const {
     }
   }
   return counts;
+}
+
+std::vector<StripePart> BlockIndex::list_complete_groups(uint64_t stripe, ByteView group_sizes,
+                                                         const ColumnTagSet& tags) const {
+  const auto found = stripes_.find(stripe);
+  if (found == stripes_.end()) return {};
+  std::vector<std::pair<size_t, BlockCoverage>> blocks;  // With their groups.
+  std::set<uint32_t> bounds;
+  for (const BlockLocation& location : found->second | std::views::values) {
+    const TableEntry& entry = location.entry;
+    const size_t group = entry.column_group % ColumnGroupSet().size();
+    if (entry.column_group >= kExpendableGroup || group >= group_sizes.size() || !tags[entry.coverage.column_tag])
+      continue;
+    blocks.emplace_back(group, entry.coverage);
+    bounds.insert({entry.coverage.first_row, entry.coverage.end_row});
+  }
+  std::ranges::sort(blocks, {}, [](const auto& block) {
+    return std::tuple(block.first, block.second.column_tag, block.second.first_row, block.second.end_row);
+  });
+  std::vector<StripePart> parts;
+  for (auto bound = bounds.begin(); bound != bounds.end() && std::next(bound) != bounds.end(); ++bound) {
+    StripePart& part = parts.emplace_back(Range{*bound, *std::next(bound)});
+    std::vector<uint32_t> column_counts(group_sizes.size());
+    size_t last_group = SIZE_MAX;
+    BlockCoverage last_coverage;
+    for (const auto& [group, coverage] : blocks) {
+      if (coverage.first_row > part.rows.begin || coverage.end_row < part.rows.end) continue;
+      // One column may have overlapping blocks. Those with the same rows are of two columns with one tag.
+      if (group == last_group && coverage.column_tag == last_coverage.column_tag && coverage != last_coverage) continue;
+      last_group = group;
+      last_coverage = coverage;
+      if (++column_counts[group] == static_cast<uint8_t>(group_sizes[group])) part.column_groups.set(group);
+    }
+  }
+  return parts;
 }
 
 std::vector<InputSummary> BlockIndex::list_inputs() const {

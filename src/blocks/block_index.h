@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "blocks/segment_format.h"
+#include "common/range_set.h"
 
 namespace exactsplit {
 
@@ -38,6 +39,7 @@ using SegmentPointer = std::shared_ptr<Segment>;
 struct BlockLocation {
   SegmentPointer segment;
   TableEntry entry;
+  uint64_t use_number = 0;  // BlockIndex's count of uses, at the block's latest one.
 };
 
 // The blocks of a job's stripes in the column groups that other members hold. They are evicted before any segment.
@@ -65,11 +67,19 @@ struct BlockUsage {
   boost::unordered_flat_set<uint64_t> stripes;
   boost::unordered_flat_set<SegmentPointer> segments;
   SurplusBlocks surplus;
+  uint64_t initial_use_count = 0;
   std::optional<uint64_t> full_generation;  // When the job last found nothing to evict.
 };
 
 // By BlockKey::column_group, modulo the size.
 using ColumnGroupSet = std::bitset<512>;
+
+using ColumnTagSet = std::bitset<UINT16_MAX + 1>;
+
+struct StripePart {
+  Range rows;  // In the stripe.
+  ColumnGroupSet column_groups;
+};
 
 struct BlockTotals {
   uint64_t block_count = 0;
@@ -84,8 +94,9 @@ struct InputSummary {
 
 // Finds the blocks of a BlockStore, and chooses the segments to evict: the least recently used one that no running job
 // has used or is likely to use. A job is likely to use the segments with a stripe that it has asked for, so repeated
-// scans of three times the capacity keep the same third, while other rows replace them at once. Performs no I/O. Not
-// thread-safe.
+// scans of three times the capacity keep the same third, while other rows replace them at once. What a job that lacked
+// room has left unused is stale, and may be evicted in the next: whole segments, and single blocks of its other
+// segments. So repeated jobs replace any earlier layout. Performs no I/O. Not thread-safe.
 class BlockIndex {
  public:
   void add_segment(const SegmentPointer& segment);
@@ -98,6 +109,8 @@ class BlockIndex {
   void add_padding(Segment& segment, uint64_t size_bytes);
 
   [[nodiscard]] std::optional<BlockLocation> find_block(BlockId id) const;
+  // The same, and the block is no longer stale.
+  std::optional<BlockLocation> use_block(BlockId id);
 
   // `usage` must stay at its address between these two.
   void start_job(BlockUsage& usage);
@@ -109,6 +122,7 @@ class BlockIndex {
   [[nodiscard]] SegmentPointer select_victim(BlockUsage* usage) const;
   // Returns the next of the job's surplus blocks to evict.
   [[nodiscard]] std::optional<BlockLocation> select_surplus_block(BlockUsage& usage) const;
+  [[nodiscard]] std::optional<BlockLocation> select_stale_block();
   [[nodiscard]] std::optional<BlockLocation> select_expendable_block() const;
   [[nodiscard]] uint64_t sum_evictable_bytes(uint64_t max_bytes) const;
 
@@ -120,12 +134,16 @@ class BlockIndex {
   [[nodiscard]] uint64_t get_input_bytes(uint64_t input_id) const;
   // Returns the number of blocks in each group of a ColumnGroupSet.
   [[nodiscard]] std::vector<uint32_t> count_column_groups(uint64_t stripe) const;
+  // See BlockStore::list_complete_groups.
+  [[nodiscard]] std::vector<StripePart> list_complete_groups(uint64_t stripe, ByteView group_sizes,
+                                                             const ColumnTagSet& tags) const;
   [[nodiscard]] std::vector<InputSummary> list_inputs() const;
 
  private:
   using Stripe = boost::unordered_node_map<uint64_t, BlockLocation>;  // By column.
 
   [[nodiscard]] bool is_evictable(const Segment& segment, const BlockUsage* requester) const;
+  void list_stale_blocks(const BlockUsage& usage);
   void resize_segment(Segment& segment, uint64_t size_bytes);
 
   boost::unordered_flat_map<uint64_t, Stripe> stripes_;
@@ -133,6 +151,9 @@ class BlockIndex {
   std::unordered_map<uint64_t, uint64_t> input_bytes_;  // By the label's id.
   std::unordered_set<const BlockUsage*> running_jobs_;
   std::set<std::pair<uint64_t, uint64_t>> expendable_blocks_;  // The ids of those in own segments.
+  std::vector<BlockId> stale_blocks_;                          // Unless their use_number exceeds stale_use_count_.
+  uint64_t stale_use_count_ = 0;
+  uint64_t use_count_ = 0;
   uint64_t disk_bytes_ = 0;
   size_t block_count_ = 0;
   size_t own_block_count_ = 0;

@@ -35,8 +35,14 @@ struct BlockReader::ReadBatch {
     // The first read's task wakes up last, so that it finds the others complete.
     for (size_t index = reads.size(); index-- > 0;) {
       Buffer content = std::move(contents[index]);
-      std::promise<SharedBuffer> promise = std::move(promises[index]);
-      promise.set_value(reads[index].is_complete ? std::make_shared<const Buffer>(std::move(content)) : nullptr);
+      std::promise<BlockRead> promise = std::move(promises[index]);
+      const FileRead& read = reads[index];
+      if (read.is_complete) {
+        promise.set_value({.content = std::make_shared<const Buffer>(std::move(content))});
+      } else {
+        const bool is_absent = is_file_range_missing(*paths[index], read.offset + read.output.size());
+        promise.set_value({is_absent ? BlockRead::Status::kAbsent : BlockRead::Status::kFailed});
+      }
     }
   }
 
@@ -45,15 +51,15 @@ struct BlockReader::ReadBatch {
   std::vector<const std::filesystem::path*> paths;
   std::vector<FileRead> reads;
   std::vector<Buffer> contents;
-  std::vector<std::promise<SharedBuffer>> promises;
+  std::vector<std::promise<BlockRead>> promises;
 };
 
 void BlockReader::start_batch(const std::shared_ptr<ReadBatch>& batch) {
   if (!threads_.try_submit_task([batch] { batch->run_reads(); })) batch->run_reads();
 }
 
-SharedBuffer BlockReader::read_block(const BlockLocation& location, IoMode mode, JobCache& cache) {
-  if (is_stalled()) return nullptr;
+BlockRead BlockReader::read_block(const BlockLocation& location, IoMode mode, JobCache& cache) {
+  if (is_stalled()) return {BlockRead::Status::kLate};
   Result result;
   std::unique_lock lock(mutex_);
   if (const auto found = prefetches_by_checksum_.find(location.entry.checksum); found != prefetches_by_checksum_.end())
@@ -63,7 +69,7 @@ SharedBuffer BlockReader::read_block(const BlockLocation& location, IoMode mode,
     // A copy on this thread leaves the block in its CPU's cache.
     Buffer content = cache.allocate_buffer(location.entry.size);
     if (read_cached_block(location.segment->path, location.entry, content))
-      return std::make_shared<const Buffer>(std::move(content));
+      return {.content = std::make_shared<const Buffer>(std::move(content))};
     advice_count_ = kAdviceCountPerMiss;
   }
   if (!result.valid()) {
@@ -76,7 +82,7 @@ SharedBuffer BlockReader::read_block(const BlockLocation& location, IoMode mode,
   if (result.wait_for(kReadTimeout) == std::future_status::ready) return result.get();
   lock.lock();
   stalled_read_ = std::move(result);
-  return nullptr;
+  return {BlockRead::Status::kLate};
 }
 
 void BlockReader::prefetch_block(const BlockLocation& location, IoMode mode, const JobCache& cache) {

@@ -16,14 +16,26 @@
 
 namespace exactsplit {
 
+struct BlockRead {
+  enum class Status : uint8_t {
+    kComplete,
+    kAbsent,  // The file was deleted or truncated.
+    kFailed,  // Another read may succeed.
+    kLate,    // This or an earlier read has timed out.
+  };
+
+  Status status = Status::kComplete;
+  SharedBuffer content;  // Null unless it is complete.
+};
+
 // Reads blocks on its own threads, so that a hung disk blocks no task for long. Prefetches start in the order of their
 // requests, while the unused ones hold at most `max_prefetch_bytes` or one block. Checks no content. Thread-safe.
 class BlockReader {
  public:
   explicit BlockReader(uint64_t max_prefetch_bytes) : max_prefetch_bytes_(max_prefetch_bytes) {}
 
-  // Returns null after an error or a timeout. `cache` only allocates.
-  SharedBuffer read_block(const BlockLocation& location, IoMode mode, JobCache& cache);
+  // `cache` only allocates.
+  BlockRead read_block(const BlockLocation& location, IoMode mode, JobCache& cache);
   // Queues a prefetch. The next start_prefetches or read_block starts the queued ones together.
   void prefetch_block(const BlockLocation& location, IoMode mode, const JobCache& cache);
   void start_prefetches(JobCache& cache);
@@ -31,12 +43,9 @@ class BlockReader {
   // Frees the prefetches that were requested with `cache`.
   void cancel_prefetches(const JobCache& cache);
 
-  // Returns whether a read has timed out and still runs. All reads then fail at once.
-  [[nodiscard]] bool is_stalled();
-
  private:
   using Clock = std::chrono::steady_clock;
-  using Result = std::shared_future<SharedBuffer>;
+  using Result = std::shared_future<BlockRead>;
 
   struct Prefetch {
     BlockLocation location;
@@ -48,6 +57,8 @@ class BlockReader {
 
   struct ReadBatch;
 
+  // Returns whether a read has timed out and still runs. All reads are then late at once.
+  [[nodiscard]] bool is_stalled();
   void start_batch(const std::shared_ptr<ReadBatch>& batch);
   // These require mutex_.
   [[nodiscard]] bool try_make_room(uint64_t size_bytes);

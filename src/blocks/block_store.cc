@@ -31,6 +31,10 @@ constexpr uint64_t kMinWriterLoadBytes = 4 * kMebibyte;
 constexpr size_t kMaxWriteBlockCount = 512;
 constexpr std::chrono::seconds kWriteRetryDelay{10};
 constexpr std::chrono::seconds kStallTimeout{10};
+constexpr std::chrono::seconds kMaxReadFailureDuration{60};
+constexpr std::chrono::seconds kReadWarningInterval{60};
+// A segment's allocation may exceed its blocks by this much without any lost table entry.
+constexpr uint64_t kMaxPaddingBytes = kSegmentDataOffset;
 constexpr std::chrono::seconds kStopTimeout{1};
 constexpr std::chrono::seconds kDropTimeout{2};
 
@@ -88,8 +92,14 @@ void BlockStore::load_directory(const fs::path& directory, bool is_own) {
     const auto segment = std::make_shared<Segment>(Segment{
         .path = path, .label = loaded->table.label, .is_own = is_own, .use_time_ms = loaded->modification_time_ms});
     index_.add_segment(segment);
-    for (const TableEntry& entry : loaded->table.entries) index_.add_block({segment, entry});
-    index_.add_padding(*segment, subtract_or_zero(loaded->allocated_bytes, segment->size_bytes));
+    // A power loss leaves blocks without entries, and restores the entries of blocks that were replaced.
+    for (const TableEntry& entry : loaded->table.entries) {
+      if (!index_.add_block({segment, entry}) && is_own) erase_stored_block(path, entry);
+    }
+    uint64_t allocated_bytes = loaded->allocated_bytes;
+    if (is_own && segment->block_count != 0 && allocated_bytes > segment->size_bytes + kMaxPaddingBytes)
+      allocated_bytes = release_unused_space(path, loaded->table.entries).value_or(allocated_bytes);
+    index_.add_padding(*segment, subtract_or_zero(allocated_bytes, segment->size_bytes));
     if (segment->block_count == 0 && is_own) remove_segment(segment);
     if (segment->block_count == 0 && loaded->table.entries.empty()) index_.remove_segment(segment);
   }
@@ -114,7 +124,7 @@ void BlockStore::finish_job(BlockUsage& usage, const JobCache& cache) {
 
 std::optional<BlockLocation> BlockStore::find_and_use(BlockUsage& usage, BlockId id) {
   usage.stripes.insert(id.stripe);
-  std::optional<BlockLocation> location = index_.find_block(id);
+  std::optional<BlockLocation> location = index_.use_block(id);
   if (location && BlockIndex::mark_used(usage, location->segment)) {
     location->segment->use_time_ms = get_time_ms();
     std::ignore = try_submit_change(*location->segment, [segment = location->segment] {
@@ -133,7 +143,8 @@ BlockInsertion BlockStore::insert_block(BlockUsage& usage, const BlockKey& key, 
   const TableEntry entry{.id = compute_block_id(key),
                          .checksum = compute_content_checksum(key, *content),
                          .size = static_cast<uint32_t>(content->size()),
-                         .column_group = key.is_expendable ? kExpendableGroup : key.column_group};
+                         .column_group = key.is_expendable ? kExpendableGroup : key.column_group,
+                         .coverage = key.coverage};
   const auto has_queue_room = [&] {
     return queued_write_bytes_ == 0 || queued_write_bytes_ + get_charged_size(entry.size) <= max_queue_bytes_;
   };
@@ -164,6 +175,7 @@ bool BlockStore::queue_write(BlockUsage& usage, TableEntry entry, const SharedBu
   entry.table_index = open->entry_count++;
   open->segment->use_time_ms = get_time_ms();
   index_.add_block({open->segment, entry});
+  index_.use_block(entry.id);
   BlockIndex::mark_used(usage, open->segment);
   // New pages of the page cache cost four times the CPU time of a direct write, which a search must not spend.
   writer.queue.push_back(
@@ -287,20 +299,40 @@ SharedBuffer BlockStore::read_block(BlockUsage& usage, const BlockKey& key, JobC
   const std::optional<BlockLocation> location = find_and_use(usage, id);
   if (!location) return nullptr;
   const auto unwritten = unwritten_blocks_.find(location->entry.checksum);
-  SharedBuffer content = unwritten != unwritten_blocks_.end() ? unwritten->second : nullptr;
+  BlockRead read{.content = unwritten != unwritten_blocks_.end() ? unwritten->second : nullptr};
   const IoMode mode = choose_io_mode(*location->segment);
   lock.unlock();
-  if (!content) content = reader_.read_block(*location, mode, cache);
-  if (!content && reader_.is_stalled()) return nullptr;
-  const bool is_valid = content && compute_content_checksum(key, *content) == location->entry.checksum;
+  if (!read.content) read = reader_.read_block(*location, mode, cache);
+  const bool is_valid = read.content && compute_content_checksum(key, *read.content) == location->entry.checksum;
   lock.lock();
   if (is_valid) {
-    statistics_.read_bytes += content->size();
-    return content;
+    statistics_.read_bytes += read.content->size();
+    first_failure_times_.erase(location->entry.checksum);
+    return std::move(read.content);
+  }
+  if (read.status == BlockRead::Status::kLate) {
+    report_read_failure("the disk does not respond");
+    return nullptr;
   }
   ++statistics_.error_count;
-  erase_location(*location);
+  if (read.status != BlockRead::Status::kFailed || record_read_failure(location->entry)) erase_location(*location);
   return nullptr;
+}
+
+bool BlockStore::record_read_failure(const TableEntry& entry) {
+  report_read_failure("a read has failed");
+  if (first_failure_times_.size() > index_.get_block_count()) first_failure_times_.clear();  // Of evicted blocks.
+  const Clock::time_point now = Clock::now();
+  if (now - first_failure_times_.try_emplace(entry.checksum, now).first->second < kMaxReadFailureDuration) return false;
+  first_failure_times_.erase(entry.checksum);
+  return true;
+}
+
+void BlockStore::report_read_failure(std::string_view reason) {
+  if (Clock::now() < next_read_warning_time_) return;
+  next_read_warning_time_ = Clock::now() + kReadWarningInterval;
+  spdlog::warn("cannot read blocks in directory={}: {}; their bins are computed from the input meanwhile",
+               options_.owner.cache_directory.string(), reason);
 }
 
 void BlockStore::prefetch_block(BlockUsage& usage, const BlockKey& key, JobCache& cache) {
@@ -402,7 +434,8 @@ bool BlockStore::make_room(BlockUsage* usage, uint64_t size_bytes) {
     available_bytes = measure_available_bytes(directory);
   }
   while (compute_excess_bytes(size_bytes, available_bytes) != 0 || is_index_full()) {
-    if (!(usage != nullptr && evict_block(index_.select_surplus_block(*usage))) && !evict_segment(usage)) return false;
+    if (usage != nullptr && evict_block(index_.select_surplus_block(*usage))) continue;
+    if (!evict_segment(usage) && !evict_block(index_.select_stale_block())) return false;
   }
   return true;
 }
@@ -434,7 +467,7 @@ bool BlockStore::can_insert_block(BlockUsage& usage, uint64_t size_bytes, bool e
   const uint64_t excess_bytes =
       compute_excess_bytes(get_charged_size(size_bytes) + kSegmentOverheadBytes, available_bytes);
   return (!is_index_full() && excess_bytes <= cache_.get_disk_tier().get_table().sum_finished_bytes()) ||
-         index_.select_surplus_block(usage) || index_.select_victim(&usage) != nullptr ||
+         index_.select_surplus_block(usage) || index_.select_victim(&usage) != nullptr || index_.select_stale_block() ||
          (evicts_expendable_blocks && index_.select_expendable_block());
 }
 
@@ -457,7 +490,7 @@ void BlockStore::evict_bytes(uint64_t size_bytes) {
   wait_for_writes(kStopTimeout);
 }
 
-ColumnGroupSet BlockStore::get_column_groups(ByteView stripe, ByteView group_sizes, bool needs_all_columns) const {
+ColumnGroupSet BlockStore::get_column_groups(ByteView stripe, ByteView group_sizes) const {
   const uint64_t stripe_hash = hash_key_part(stripe);
   const std::lock_guard lock(mutex_);
   const auto cached = cached_column_groups_.find(stripe_hash);
@@ -465,9 +498,15 @@ ColumnGroupSet BlockStore::get_column_groups(ByteView stripe, ByteView group_siz
   const std::vector<uint32_t> counts = index_.count_column_groups(stripe_hash);
   for (size_t group = 0; group < counts.size(); ++group) {
     const uint8_t size = group < group_sizes.size() ? group_sizes[group] : 0;
-    if (counts[group] != 0) groups[group] = (needs_all_columns ? 1 : 2) * counts[group] >= size;
+    if (counts[group] != 0) groups[group] = 2 * counts[group] >= size;
   }
   return groups;
+}
+
+std::vector<StripePart> BlockStore::list_complete_groups(ByteView stripe, ByteView group_sizes,
+                                                         const ColumnTagSet& tags) const {
+  const std::lock_guard lock(mutex_);
+  return index_.list_complete_groups(hash_key_part(stripe), group_sizes, tags);
 }
 
 bool BlockStore::has_column_groups() const {

@@ -70,7 +70,8 @@ class BlockStore final : private DiskSharer {
   // read at once.
   BlockInsertion insert_block(BlockUsage& usage, const BlockKey& key, const SharedBuffer& content,
                               const InputLabel& label, std::chrono::nanoseconds timeout);
-  // Returns null if the block is absent, and also erases it if it is unreadable or corrupt.
+  // Returns null if the block is absent, corrupt, unreadable or late. Erases it if it is corrupt, if its file lacks it,
+  // or if its reads have failed for a minute.
   SharedBuffer read_block(BlockUsage& usage, const BlockKey& key, JobCache& cache);
   void prefetch_block(BlockUsage& usage, const BlockKey& key, JobCache& cache);
   void start_prefetches(JobCache& cache) { reader_.start_prefetches(cache); }
@@ -92,11 +93,14 @@ class BlockStore final : private DiskSharer {
 
   // Returns the groups of which the worker has any block with this BlockKey::stripe: on disk, or recently in memory. A
   // hint for placement, without I/O or any effect on eviction. A group on disk needs blocks for half of its columns,
-  // whose number is its byte of `group_sizes`, or for all if `needs_all_columns`.
-  [[nodiscard]] ColumnGroupSet get_column_groups(ByteView stripe, ByteView group_sizes = {},
-                                                 bool needs_all_columns = false) const;
+  // whose number is its byte of `group_sizes`.
+  [[nodiscard]] ColumnGroupSet get_column_groups(ByteView stripe, ByteView group_sizes = {}) const;
+  // The same for a worker that cannot build missing blocks. Returns ascending parts of the stripe, each with the groups
+  // of which the disk has all of its rows in all columns. Only blocks with one of `tags` count.
+  [[nodiscard]] std::vector<StripePart> list_complete_groups(ByteView stripe, ByteView group_sizes,
+                                                             const ColumnTagSet& tags) const;
   [[nodiscard]] bool has_column_groups() const;  // Of any stripe.
-  // Makes that include a block that may only be in memory.
+  // Makes get_column_groups include a block that may only be in memory.
   void record_cached_block(const BlockKey& key);
   // Returns the most that the store may hold under its limit and the file system's free space.
   [[nodiscard]] uint64_t measure_capacity_bytes() const;
@@ -152,6 +156,9 @@ class BlockStore final : private DiskSharer {
   bool evict_segment(BlockUsage* usage);
   void remove_segment(const SegmentPointer& segment);
   void erase_location(const BlockLocation& location);
+  // Returns whether the block's reads have failed for so long that it must be replaced.
+  bool record_read_failure(const TableEntry& entry);
+  void report_read_failure(std::string_view reason);
   void check_write_progress(Clock::duration wait_time, uint64_t initial_written_bytes);
   void report_write_failure(const std::string& reason);
 
@@ -171,6 +178,8 @@ class BlockStore final : private DiskSharer {
   Clock::time_point write_retry_time_;
   bool is_write_stalled_ = false;  // Until any write ends.
   bool has_logged_failure_ = false;
+  std::unordered_map<uint64_t, Clock::time_point> first_failure_times_;  // By checksum, until a read succeeds.
+  Clock::time_point next_read_warning_time_;
   BlockStoreStatistics statistics_;
   SharedScans shared_scans_{options_.memory_bytes / 6};
   BlockReader reader_{max_queue_bytes_};

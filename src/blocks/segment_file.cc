@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <map>
 #include <utility>
@@ -43,6 +44,11 @@ class OpenFile {
   [[nodiscard]] std::error_code write_bytes(Bytes bytes, uint64_t offset) const {
     const iovec part{bytes.data(), bytes.size()};
     return write_parts({&part, 1}, offset);
+  }
+
+  void punch_hole(uint64_t offset, uint64_t size) const {
+    ::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                static_cast<off_t>(size));
   }
 
  private:
@@ -91,8 +97,31 @@ std::error_code append_blocks(const fs::path& path, std::span<const TableEntry> 
 void erase_stored_block(const fs::path& path, const TableEntry& entry) {
   const OpenFile file(path, O_WRONLY);
   std::ignore = file.write_bytes(encode_erased_entry(), get_table_entry_offset(entry.table_index));
-  ::fallocate(file.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, entry.offset,
-              static_cast<off_t>(pad_block_size(entry.size)));
+  file.punch_hole(entry.offset, pad_block_size(entry.size));
+}
+
+std::optional<uint64_t> release_unused_space(const fs::path& path, std::vector<TableEntry> entries) {
+  const OpenFile file(path, O_WRONLY);
+  struct stat status{};
+  if (::fstat(file.get_descriptor(), &status) != 0) return std::nullopt;
+  std::ranges::sort(entries, {}, &TableEntry::offset);
+  uint64_t offset = kSegmentDataOffset;
+  for (const TableEntry& entry : entries) {
+    if (entry.offset > offset) file.punch_hole(offset, entry.offset - offset);
+    offset = std::max(offset, entry.offset + pad_block_size(entry.size));
+  }
+  if (std::cmp_greater(status.st_size, offset)) file.punch_hole(offset, status.st_size - offset);
+  // The modification time is that of the segment's last use.
+  const std::array times{status.st_atim, status.st_mtim};
+  ::futimens(file.get_descriptor(), times.data());
+  if (::fstat(file.get_descriptor(), &status) != 0) return std::nullopt;
+  return static_cast<uint64_t>(status.st_blocks) * 512;
+}
+
+bool is_file_range_missing(const fs::path& path, uint64_t end_offset) {
+  struct stat status{};
+  if (::lstat(path.c_str(), &status) != 0) return errno == ENOENT || errno == ENOTDIR;
+  return std::cmp_less(status.st_size, end_offset);
 }
 
 void read_stored_blocks(std::span<const fs::path* const> paths, std::span<FileRead> reads, IoMode mode) {

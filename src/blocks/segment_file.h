@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <system_error>
+#include <vector>
 
 #include "blocks/batched_read.h"
 #include "blocks/segment_format.h"
@@ -36,6 +37,13 @@ std::error_code append_blocks(const std::filesystem::path& path, std::span<const
 
 // Invalidates the entry, and returns the block's space to the file system.
 void erase_stored_block(const std::filesystem::path& path, const TableEntry& entry);
+
+// Returns the space of all but the blocks with `entries` to the file system. Returns the file's allocated bytes, or
+// nothing after an I/O error.
+std::optional<uint64_t> release_unused_space(const std::filesystem::path& path, std::vector<TableEntry> entries);
+
+// Returns whether the file is known to be absent, or to end before `end_offset`.
+bool is_file_range_missing(const std::filesystem::path& path, uint64_t end_offset);
 
 // As read_file_ranges, where reads[i] is from the file paths[i]. Direct reads must have whole pages.
 void read_stored_blocks(std::span<const std::filesystem::path* const> paths, std::span<FileRead> reads, IoMode mode);

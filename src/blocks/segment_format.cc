@@ -71,6 +71,9 @@ Bytes encode_table_entry(const TableEntry& entry) {
   ByteWriter writer;
   for (const uint64_t value : {entry.id.stripe, entry.id.column, entry.checksum}) writer.write_fixed(value);
   for (const uint32_t value : {entry.offset, entry.size, entry.column_group}) writer.write_fixed(value);
+  const BlockCoverage& coverage = entry.coverage;
+  for (const uint32_t value : {coverage.first_row, coverage.end_row, uint32_t{coverage.column_tag}})
+    writer.write_fixed(value);
   return append_checksum(writer.take_bytes());
 }
 
@@ -91,7 +94,9 @@ std::optional<SegmentTable> parse_segment_table(ByteView bytes, uint64_t file_si
                            .offset = reader.read_fixed<uint32_t>(),
                            .size = reader.read_fixed<uint32_t>(),
                            .table_index = index,
-                           .column_group = reader.read_fixed<uint32_t>()};
+                           .column_group = reader.read_fixed<uint32_t>(),
+                           .coverage = {reader.read_fixed<uint32_t>(), reader.read_fixed<uint32_t>(),
+                                        static_cast<uint16_t>(reader.read_fixed<uint32_t>())}};
     if (entry.offset >= kSegmentDataOffset && entry.offset % kSegmentPageBytes == 0 &&
         entry.offset + pad_block_size(entry.size) <= file_size) {
       table.entries.push_back(entry);

@@ -14,7 +14,7 @@ namespace exactsplit {
 
 inline constexpr uint64_t kSegmentPageBytes = 4096;
 inline constexpr uint32_t kMaxSegmentBlockCount = 4096;
-inline constexpr uint64_t kTableEntryBytes = 44;
+inline constexpr uint64_t kTableEntryBytes = 56;
 inline constexpr uint64_t kSegmentDataOffset = kSegmentPageBytes + kMaxSegmentBlockCount * kTableEntryBytes;
 inline constexpr size_t kMaxInputDescriptionBytes = 2048;
 
@@ -58,6 +58,7 @@ struct TableEntry {
   uint32_t size = 0;
   uint32_t table_index = 0;  // Implied by the entry's position.
   uint32_t column_group = 0;
+  BlockCoverage coverage;
 
   bool operator==(const TableEntry&) const = default;
 };

@@ -82,7 +82,9 @@ std::shared_ptr<void> pin_blocks(const BinSource& source, RowRange shard, const 
   const BlockColumn& stored = source.describe_column(column);
   const std::shared_ptr<const ShardPieces> pieces = source.get_pieces(shard);
   const auto pins = std::make_shared<std::vector<SharedBuffer>>();
-  for (const Piece& piece : pieces->pieces) pins->push_back(source.get_block_table().pin_block(piece, stored));
+  for (const Piece& piece : pieces->pieces) {
+    if (!pins->emplace_back(source.get_block_table().pin_block(piece, stored))) return nullptr;
+  }
   return pins;
 }
 

@@ -14,7 +14,7 @@ namespace exactsplit {
 // Throws kInternal if it is malformed.
 std::shared_ptr<void> import_blocks(const BinSource& source, RowRange shard, ColumnSpan columns, ByteView encoded);
 
-// Loads those of the column's blocks that this worker has. They can be read at least while the result is held.
+// Loads the column's blocks, which can be read at least while the result is held. Returns null if one cannot be loaded.
 [[nodiscard]] std::shared_ptr<void> pin_blocks(const BinSource& source, RowRange shard, const ManifestColumn& column);
 
 }  // namespace exactsplit

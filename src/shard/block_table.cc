@@ -51,19 +51,24 @@ std::shared_ptr<void> BlockTable::claim_construction(const Piece& piece, const B
 }
 
 BlockColumn BlockTable::describe_column(const ManifestColumn& column) const {
+  return describe_block_column(*context_.job, *context_.dataset, column);
+}
+
+BlockColumn describe_block_column(const Job& job, const Dataset& dataset, const ManifestColumn& column) {
   if (column.sha256.empty()) throw_internal("cannot name the blocks of column {:?}: it has no digest", column.name);
-  const Dataset& dataset = *context_.dataset;
-  return {
-      &column,
+  std::string digest =
       compute_sha256(fmt::format("{}/{}/{}/{}/{}", kBlockFormat, kBinColumnFormat, get_name(column.kind), column.sha256,
-                                 dataset.encode_column_rules(column.name, column.kind == ColumnKind::kCategorical))),
-      dataset.get_column_group(column.name)};
+                                 dataset.encode_column_rules(column.name, column.kind == ColumnKind::kCategorical)));
+  // The treatment decides the order of a block's rows.
+  const uint64_t checksum = compute_checksum(digest, compute_checksum(job.settings.treatment.column.value_or("")));
+  return {&column, std::move(digest), dataset.get_column_group(column.name), static_cast<uint16_t>(checksum)};
 }
 
 BlockKey BlockTable::get_key(const Piece& piece, RowRange rows, const BlockColumn& column, bool is_complete) const {
   // A task builds several keys for each block, and formatting them would take a tenth of its time.
   constexpr size_t kDigestSize = 32;
   BlockKey key{piece.stripe_digest, {}, column.group};
+  key.coverage = piece.describe_coverage(rows, column.tag);
   key.column.reserve(3 * kDigestSize);
   key.column.append(is_complete ? "bins/" : "part/").append(column.digest, 0, kDigestSize).append("/");
   key.column.append(orders_.get_rules(piece).substr(0, kDigestSize)).append(piece.format_rows(rows));

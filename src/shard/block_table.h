@@ -19,8 +19,11 @@ struct BlockColumn {
   const ManifestColumn* column = nullptr;
   std::string digest;  // Of the formats, the column's read rules and its edges.
   uint32_t group = 0;
+  uint16_t tag = 0;                                 // See BlockCoverage.
   std::shared_ptr<ResidentBlocks> resident_blocks;  // Of those without unverified rows. May be null.
 };
+
+BlockColumn describe_block_column(const Job& job, const Dataset& dataset, const ManifestColumn& column);
 
 // A block, and where it has the rows of a piece.
 struct PieceBlock {

@@ -16,6 +16,15 @@ constexpr uint64_t kMaxRequestCellCount = uint64_t{1} << 23;
 
 }  // namespace
 
+std::shared_ptr<const RangeSet> find_unreadable_rows(const JobContext& context) {
+  return context.cache->find_or_create_object<const RangeSet>(
+      {"unreadable_rows", CacheScope::kJob}, [&]() -> SizedObject<const RangeSet> {
+        const auto rows = std::make_shared<const RangeSet>(
+            RangeSet({0, context.dataset->get_row_count()}).compute_difference(context.dataset->find_readable_rows()));
+        return {rows, std::span(rows->get_ranges()).size_bytes()};
+      });
+}
+
 BlockTransfer::BlockTransfer(const BinSource& source, std::string_view type, std::vector<const ManifestColumn*> columns)
     : source_(source),
       exchange_(get_exchange(source.get_context())),
@@ -27,14 +36,8 @@ BlockTransfer::BlockTransfer(const BinSource& source, std::string_view type, std
 }
 
 bool BlockTransfer::needs_transfer(RowRange shard) const {
-  if (!exchange_.is_remote({shard})) return false;
-  const JobContext& context = source_.get_context();
-  const auto readable_rows = context.cache->find_or_create_object<const RangeSet>(
-      {"readable_rows", CacheScope::kJob}, [&]() -> SizedObject<const RangeSet> {
-        const auto rows = std::make_shared<const RangeSet>(context.dataset->find_readable_rows());
-        return {rows, std::span(rows->get_ranges()).size_bytes()};
-      });
-  return !RangeSet(shard).compute_difference(*readable_rows).empty();
+  return exchange_.is_remote({shard}) &&
+         !RangeSet(shard).compute_intersection(*find_unreadable_rows(source_.get_context())).empty();
 }
 
 ColumnReads BlockTransfer::list_reads(RowRange shard, ColumnSpan columns) const {
@@ -93,12 +96,17 @@ bool BlockFetcher::needs_blocks(RowRange shard) const {
 }
 
 std::vector<BlockFetcher::Request> BlockFetcher::send_requests(RowRange shard) const {
-  const BinSource& source = transfer_.source_;
   if (!needs_blocks(shard)) return {};
+  std::vector<const ManifestColumn*> columns(columns_.begin(), columns_.end());
+  std::erase_if(columns, [&](const ManifestColumn* column) { return transfer_.source_.has_blocks(shard, *column); });
+  return send_requests(shard, columns);
+}
+
+std::vector<BlockFetcher::Request> BlockFetcher::send_requests(RowRange shard, ColumnSpan columns) const {
+  const BinSource& source = transfer_.source_;
   const Dataset& dataset = *source.get_context().dataset;
   std::vector<Request> requests;
-  for (const ManifestColumn* column : columns_) {
-    if (source.has_blocks(shard, *column)) continue;
+  for (const ManifestColumn* column : columns) {
     if (requests.empty() || (requests.back().columns.size() + 1) * source.count_rows(shard) > kMaxRequestCellCount ||
         dataset.get_column_group(column->name) != dataset.get_column_group(requests.back().columns.front()->name)) {
       requests.emplace_back();
@@ -121,10 +129,13 @@ void BlockFetcher::receive_blocks() {
   if (!needs_blocks(shard_)) return;
   receive_replies(std::exchange(requests_, {}));
   if (origin_ == BlockOrigin::kOtherHolder) return;
-  // A block that fails its checksum is erased.
   transfer_.source_.prefetch_columns({&shard_, 1}, columns_);
-  for (const ManifestColumn* column : columns_) pins_.push_back(pin_blocks(transfer_.source_, shard_, *column));
-  receive_replies(send_requests(shard_));
+  // Only a read shows whether a block is usable: it may be corrupt, or on a disk that fails or is late.
+  std::vector<const ManifestColumn*> unread_columns;
+  for (const ManifestColumn* column : columns_) {
+    if (!pins_.emplace_back(pin_blocks(transfer_.source_, shard_, *column))) unread_columns.push_back(column);
+  }
+  receive_replies(send_requests(shard_, unread_columns));
 }
 
 void BlockFetcher::receive_replies(std::vector<Request> requests) {
@@ -136,6 +147,9 @@ void BlockFetcher::receive_replies(std::vector<Request> requests) {
       } else if (request.target.column_group) {
         transfer_.record_declined(request.target);
         send_request(shard_, request);
+      } else if (transfer_.needs_transfer(shard_)) {
+        throw_unavailable("cannot get the blocks of rows {} to {}: their member declines", shard_.begin,
+                          shard_.end - 1);
       }
     }
   }

@@ -12,6 +12,9 @@
 
 namespace exactsplit {
 
+// Returns the rows of the local:// files that this worker lacked when the job first asked. Thread-safe.
+std::shared_ptr<const RangeSet> find_unreadable_rows(const JobContext& context);
+
 // Moves blocks to a holder that cannot read their rows. It asks the other holders of the column group, and then the
 // shard's member, which builds them. A holder that can read the rows builds its own blocks, which costs less than the
 // transfer. Create and destroy it only between steps. Thread-safe.
@@ -60,8 +63,9 @@ class BlockFetcher {
   // Starts to fetch the missing blocks of both shards, if they need a transfer. `next_shard` may be empty.
   void request_blocks(RowRange shard, RowRange next_shard);
 
-  // Waits for the blocks of that `shard`, and replaces those that are corrupt. The source can read them until the next
-  // request_blocks, even without room to keep them. Those that no member sends stay missing. Throws StepCancelledError.
+  // Waits for the blocks of that `shard`, and replaces those that this worker's disk does not return. The source can
+  // read them until the next request_blocks, even without room to keep them. Throws as PendingReply does, and
+  // kUnavailable if the shard's member declines. From BlockOrigin::kOtherHolder, blocks may stay missing.
   void receive_blocks();
 
  private:
@@ -73,6 +77,7 @@ class BlockFetcher {
 
   [[nodiscard]] bool needs_blocks(RowRange shard) const;
   [[nodiscard]] std::vector<Request> send_requests(RowRange shard) const;
+  [[nodiscard]] std::vector<Request> send_requests(RowRange shard, ColumnSpan columns) const;
   void receive_replies(std::vector<Request> requests);
   void send_request(RowRange shard, Request& request) const;
 

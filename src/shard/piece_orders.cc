@@ -59,7 +59,9 @@ bool PieceOrders::is_sorted(const Piece& piece) const {
 }
 
 BlockKey PieceOrders::get_block_key(const Piece& piece, RowRange rows) const {
-  return {piece.stripe_digest, "order/" + rules_digest_.substr(0, 32) + piece.format_rows(rows)};
+  BlockKey key{piece.stripe_digest, "order/" + rules_digest_.substr(0, 32) + piece.format_rows(rows)};
+  key.coverage = piece.describe_coverage(rows);
+  return key;
 }
 
 CacheKey PieceOrders::get_cache_key(const Piece& piece, RowRange rows) const {

@@ -13,6 +13,10 @@ std::string Piece::format_rows(RowRange part) const {
   return part == stripe ? "" : fmt::format("/{}-{}", part.begin - stripe.begin, part.end - stripe.begin);
 }
 
+BlockCoverage Piece::describe_coverage(RowRange part, uint16_t column_tag) const {
+  return {static_cast<uint32_t>(part.begin - stripe.begin), static_cast<uint32_t>(part.end - stripe.begin), column_tag};
+}
+
 ShardPieces::ShardPieces(const Dataset& dataset, RowRange shard_rows, std::span<const RowRange> input_ranges)
     : shard(shard_rows) {
   const StripeMap& stripes = dataset.get_stripes();

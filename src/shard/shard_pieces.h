@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "blocks/block_key.h"
 #include "common/range_set.h"
 #include "shard/shared_tasks.h"
 #include "step/job_context.h"
@@ -32,6 +33,7 @@ struct Piece {
 
   // Returns a text that names `rows` among those of the stripe. It is empty for all.
   [[nodiscard]] std::string format_rows(RowRange part) const;
+  [[nodiscard]] BlockCoverage describe_coverage(RowRange part, uint16_t column_tag = 0) const;
 };
 
 // A shard's pieces, in row order. Thread-safe.

@@ -1,8 +1,10 @@
 """A search by rows, `prepare` and another search, on workers with room for little more or less than one copy."""
 
 import json
+import os
 import re
 import shutil
+import struct
 
 import pytest
 from deployment import Deployment
@@ -95,6 +97,60 @@ def test_search_sends_no_block_that_lacks_room(create_cluster):
     other_policy, _, report = cluster.run_job("train")
     assert other_policy == policy
     assert report["block_bytes_sent"] == 0
+
+
+def erase_table_entries(directory, select_entry):
+    """Zeroes entries of segment tables, as a power loss does. Their blocks keep their space."""
+    table_offset, entry_size, entry_count = 4096, 56, 4096
+    for path in directory.rglob("*.blocks"):
+        with path.open("r+b") as file:
+            for offset in range(table_offset, table_offset + entry_count * entry_size, entry_size):
+                entry = os.pread(file.fileno(), entry_size, offset)
+                stripe, _, _, _, size, column_group = struct.unpack_from("<3Q3I", entry)
+                if size != 0 and select_entry(stripe, column_group):
+                    os.pwrite(file.fileno(), bytes(entry_size), offset)
+
+
+@pytest.fixture
+def wide_cluster(tmp_path):
+    """Each segment has blocks of several column groups."""
+    job_path = generate_job(tmp_path / "input", WORKER_COUNT * 20_000, 1280, "--files", WORKER_COUNT)
+    with Deployment(tmp_path) as deployment:
+        yield RoomCluster(deployment, tmp_path, job_path, is_local=True)
+
+
+def test_repeated_searches_replace_incomplete_column_groups(wide_cluster):
+    """Each holder loses one stripe in every other one of its column groups, whose other blocks are then of no use."""
+    cluster = wide_cluster
+    cluster.limit_room(1.15)
+    cluster.shuffle_blocks(second_copy_percent=0)
+    lost_stripes = {}
+
+    def is_lost(stripe, group):
+        return group < 160 and group // WORKER_COUNT % 2 == 0 and lost_stripes.setdefault(group, stripe) == stripe
+
+    for directory in cluster.directories:
+        erase_table_entries(directory, is_lost)
+    cluster.limit_room(1.15)
+    reports = [cluster.run_job("train", reuse_histograms=False)[2] for _ in range(2)]
+    assert reports[0]["input_bytes_read"] > 0.15 * cluster.size_bytes
+    cluster.limit_room(1.15)
+    report = cluster.run_job("train")[2]
+    assert report["block_bytes_sent"] == 0
+    assert report["input_bytes_read"] < 0.15 * cluster.size_bytes
+
+
+def test_search_with_another_manifest_fetches_no_block(create_cluster):
+    cluster = create_cluster(is_local=True)
+    cluster.shuffle_blocks(second_copy_percent=0)
+    cluster.job.pop("manifest")
+    cluster.job["max_bins"] = 2
+    sample_input = {"paths": [f"synthetic://loans?rows=1000&features={FEATURE_COUNT}&treatments=8&seed=1"]}
+    cluster.job["manifest"] = (
+        cluster.workers[0].run_job(cluster.job | {"input": sample_input}, kind="freeze").decode().strip()
+    )
+    cluster.job.pop("max_bins")
+    assert cluster.run_job("train")[2]["block_bytes_sent"] == 0
 
 
 @pytest.mark.parametrize("is_local", [True, False])

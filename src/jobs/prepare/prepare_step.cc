@@ -119,7 +119,6 @@ class PrepareBuilder final : public PartialBuilder {
       for (const ManifestColumn* column : tile_.columns) source_.prepare_blocks(shard, *column);
     };
     std::vector<RecordedBlock> recorded;
-    // A failed read erases its block, so the next attempt builds that.
     for (int attempt_count = 1;; ++attempt_count) {
       recorded = JobBlocks::record_blocks(/*keeps_contents=*/archive_ != nullptr, prepare_blocks);
       if (archive_ == nullptr || try_start_uploads(recorded)) break;
@@ -154,7 +153,7 @@ class PrepareBuilder final : public PartialBuilder {
     if (uploads_.valid()) uploads_.get();
   }
 
-  // Returns false if a block that must be uploaded is unreadable.
+  // Returns false if a block that must be uploaded is unreadable. It is then erased, so the next attempt builds it.
   bool try_start_uploads(std::vector<RecordedBlock>& recorded) {
     std::map<std::pair<std::string, uint32_t>, std::vector<RecordedBlock*>> objects;
     for (RecordedBlock& block : recorded) objects[{block.key.stripe, block.key.column_group}].push_back(&block);
@@ -168,6 +167,7 @@ class PrepareBuilder final : public PartialBuilder {
     bool is_readable = true;
     for (RecordedBlock* block : objects | std::views::values | std::views::join) {
       if (!block->content) block->content = blocks_.find_block(block->key, BlockMemory::kBypass);
+      if (!block->content) blocks_.erase_block(block->key);
       is_readable = is_readable && block->content;
     }
     if (!is_readable || objects.empty()) return is_readable;

@@ -69,7 +69,9 @@ void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartb
       std::exchange(observed_request_count_, statistics.input_request_count()) != statistics.input_request_count();
   const bool has_completed_task = std::exchange(observed_task_seconds_, task_seconds) != task_seconds || has_read;
   if (has_completed_task) links_.record_activity();
-  if (has_completed_task || !has_pending_task || state_.options.is_outranked()) record_task_completion();
+  const ExchangeWait wait = state_.options.get_exchange_wait();
+  const bool has_own_work = wait == ExchangeWait::kOwnHandler || (has_pending_task && wait == ExchangeWait::kNone);
+  if (has_completed_task || !has_own_work || state_.options.is_outranked()) record_task_completion();
   if (is_stalled()) request_optional_plan();
   if (links_.get_peer_count() == 0) return;
   heartbeat.set_speed(state_.options.get_speed().latest());

@@ -13,6 +13,13 @@
 
 namespace exactsplit {
 
+// What delays the requests between this member and others.
+enum class ExchangeWait : uint8_t {
+  kNone,
+  kPeer,        // Its tasks wait for another member, so that one is stalled, and not this one.
+  kOwnHandler,  // Other members wait for this one, even if it has no task.
+};
+
 struct ParticipantOptions {
   std::string job_id;
   WorkerIdentity identity;
@@ -30,6 +37,7 @@ struct ParticipantOptions {
   std::function<bool()> is_store_available = [] { return true; };
   // Returns whether jobs of a higher priority keep the threads busy. Waiting for them is no stall.
   std::function<bool()> is_outranked = [] { return false; };
+  std::function<ExchangeWait()> get_exchange_wait = [] { return ExchangeWait::kNone; };
   // Returns whether the job should yield its memory before the stall timeout, if no worker can process some rows.
   std::function<bool()> requests_suspension = [] { return false; };
   std::function<wire::QueueStatus()> get_queue_status = [] { return wire::QueueStatus(); };

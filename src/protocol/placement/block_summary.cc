@@ -42,11 +42,16 @@ ColumnGroupSet find_common_groups(std::span<const StoredStripe> stripes) {
   return select_groups(count_rows(stripes), kMinRowFraction * row_count);
 }
 
-wire::BlockSummary summarize_blocks(std::span<const StoredStripe> stripes, bool fetches_blocks) {
+wire::BlockSummary summarize_blocks(std::span<const StoredStripe> stripes, bool fetches_blocks,
+                                    uint64_t own_row_count) {
   const RowCounts row_counts = count_rows(stripes);
   RowCounts heights = row_counts;
   std::ranges::sort(heights, std::greater());
-  const auto get_area = [&](size_t index) { return heights[index] * static_cast<double>(index + 1); };
+  const auto own_height = static_cast<double>(own_row_count);
+  const double ignored_height = fetches_blocks && heights.front() > own_height ? own_height : 0;
+  const auto get_area = [&](size_t index) {
+    return (heights[index] - ignored_height) * static_cast<double>(index + 1);
+  };
   double max_area = 0;
   for (size_t index = 0; index < heights.size(); ++index) max_area = std::max(max_area, get_area(index));
   size_t last_index = 0;

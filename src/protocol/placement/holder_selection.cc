@@ -48,7 +48,8 @@ RangeSet list_rows(const wire::Plan& plan, Range slots) {
 }
 
 // Holders get the blocks of local files from their members. If that has failed although no member is lost, it may fail
-// again, and so all members read only what they can for the rest of the job.
+// again, and so all members read only what they can for the rest of the job. A member's failure on its own rows, or its
+// delay, is no such failure.
 bool can_move_blocks(const PlanRequest& request, const Grid& grid) {
   if (!request.job.has_local_input()) return false;
   const Plan* previous = request.previous.get();
@@ -56,10 +57,13 @@ bool can_move_blocks(const PlanRequest& request, const Grid& grid) {
   if (previous->get_content().has_failed_transfer()) return false;
   size_t survivor_count = 0;
   bool has_failed_task = false;
+  const auto is_transfer_failure = [](const wire::Failure& failure) {
+    return failure.description().starts_with(kTransferFailurePrefix);
+  };
   for (const PlanCandidate* member : grid.slots) {
     if (member == nullptr || !previous->find_slot(member->identity.incarnation)) continue;
     ++survivor_count;
-    has_failed_task |= std::ranges::count(member->reply.failures(), Incarnation{0}, &wire::Failure::peer) != 0;
+    has_failed_task |= std::ranges::any_of(member->reply.failures(), is_transfer_failure);
   }
   return !has_failed_task || survivor_count < previous->get_member_count();
 }

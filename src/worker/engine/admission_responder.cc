@@ -102,9 +102,10 @@ void AdmissionResponder::answer_poll() {
         const RangeSet rows = dataset->find_readable_rows().compute_difference(
             find_absent_rows(dataset->get_storage(), dataset->get_inventory(), suspect_rows));
         const RangeSet changed_rows = dataset->find_changed_rows(all_rows.compute_difference(rows));
-        const Reply reply = create_reply(
-            rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows, changed_rows,
-            summarize_blocks(list_stored_stripes(block_store, *dataset, job, block_rows), needs_complete_blocks(job)));
+        const Reply reply =
+            create_reply(rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows, changed_rows,
+                         summarize_blocks(list_stored_stripes(block_store, *dataset, job, block_rows),
+                                          needs_complete_blocks(job), rows.size()));
         return [this, reply, error = find_version_error(*dataset, assigned_rows.compute_difference(rows))](
                    Participant& participant) {
           error_handler_.get_policy().record_file_check(error);

@@ -17,8 +17,9 @@ class BlockedInputMonitor {
   BlockedInputMonitor(TaskPool& pool, MemoryBudget& budget, Cache& cache, std::chrono::milliseconds timeout)
       : pool_(pool), budget_(budget), cache_(cache), timeout_(timeout) {}
 
-  // Call it on the event loop. Starts at most one thread.
-  void handle_tick();
+  // Call it on the event loop. Starts at most one thread. If a job `awaits_late_reply`, its threads are blocked by
+  // another member's input.
+  void handle_tick(bool awaits_late_reply);
 
   // Returns the result of list_blocked_uris at the last tick. Thread-safe.
   [[nodiscard]] std::vector<std::string> get_blocked_uris() const;

@@ -76,7 +76,7 @@ std::shared_ptr<const Job> JobDefinition::load_job(const Upstream& upstream) {
                                "use a smaller policy");
   }
   if (const std::lock_guard lock(mutex_); !job_) job_ = std::make_shared<const Job>(parse_job(document));
-  update_blocked_uri();  // Precedes the job's first task.
+  update_blocked_uri(/*awaits_late_reply=*/false);  // Precedes the job's first task.
   return find_job();
 }
 
@@ -97,13 +97,14 @@ void JobDefinition::release_queue_charge() {
   queue_charge_.reset();
 }
 
-void JobDefinition::update_blocked_uri() {
+void JobDefinition::update_blocked_uri(bool awaits_late_reply) {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> uris = resources_.blocked_input_monitor.get_blocked_uris();
-  if (!job_ || uris == blocked_input_.compared_uris) return;
-  blocked_input_.uri = find_blocked_uri(uris, job_->input.paths, job_->input.reader_version);
-  blocked_input_.compared_uris = std::move(uris);
-  task_queue_.set_input_blocked(blocked_input_.uri.has_value());
+  if (job_ && uris != blocked_input_.compared_uris) {
+    blocked_input_.uri = find_blocked_uri(uris, job_->input.paths, job_->input.reader_version);
+    blocked_input_.compared_uris = std::move(uris);
+  }
+  task_queue_.set_input_blocked(blocked_input_.uri.has_value() || awaits_late_reply);
 }
 
 std::optional<std::string> JobDefinition::get_blocked_uri() const {

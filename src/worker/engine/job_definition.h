@@ -44,8 +44,9 @@ class JobDefinition {
   // Stops counting the record among those of queued jobs.
   void release_queue_charge();
 
-  // Compares the job's input paths with the BlockedInputMonitor's URIs, and tells the task queue. Does not block.
-  void update_blocked_uri();
+  // Compares the job's input paths with the BlockedInputMonitor's URIs, and tells the task queue, which also counts as
+  // blocked while the job `awaits_late_reply`. Does not block.
+  void update_blocked_uri(bool awaits_late_reply);
   // Returns the input file or path that the last update found to be blocked on this worker.
   [[nodiscard]] std::optional<std::string> get_blocked_uri() const;
 

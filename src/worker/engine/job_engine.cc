@@ -34,7 +34,8 @@ class JobEngine::Implementation {
     file_memo_memory_limit = resources.options.memory_limit;
     limit_io_thread_memory(resources.options.memory_limit);
     resources.event_loop.start([this](double elapsed) {
-      resources.blocked_input_monitor.handle_tick();
+      resources.blocked_input_monitor.handle_tick(
+          std::ranges::any_of(hosts_, [](const auto& entry) { return entry.second->awaits_late_reply(); }));
       admission_queue_.advance_time(elapsed);
       if (!hosts_.empty()) resources.services.worker_directory.mark_busy();
       if (resources.event_loop.has_waiting_call()) resources.services.worker_directory.request_self_check();

@@ -5,6 +5,7 @@
 #include "input/dataset.h"
 #include "input/paths/file_uri.h"
 #include "jobs/apply/output_directory.h"
+#include "protocol/placement/holder_selection.h"
 #include "store/s3_client.h"
 #include "worker/runtime/log.h"
 
@@ -16,6 +17,16 @@ bool may_have_corrupt_responses(const Dataset& dataset) {
   const auto is_s3_uri = [](const std::string& uri) { return uri.starts_with(kS3Scheme); };
   return std::ranges::any_of(dataset.list_files({0, dataset.get_row_count()}), is_s3_uri) &&
          get_configured_endpoint().starts_with("http://");
+}
+
+// A new plan replaces a suspected member, or waits for it, and the transfers then continue.
+bool is_transfer_failure(const ParticipantState& state, const Error& error, RowRange shard) {
+  if (shard.empty() || !state.is_member() || !state.plan->get_content().job().has_local_input() ||
+      is_output_error(error)) {
+    return false;
+  }
+  const Incarnation member = state.plan->get_member(state.plan->find_row_member(shard.begin)).incarnation();
+  return member != state.options.identity.incarnation && !std::ranges::binary_search(state.suspected_peers, member);
 }
 
 }  // namespace
@@ -40,7 +51,11 @@ void JobErrorHandler::handle_task_error(StepToken token, const Error& error, Row
     policy_.record_read_failure(rows, failed_rows.empty() ? RangeSet(rows) : failed_rows);
   }
   const bool is_first_error = context_.get_state().is_current(token) && policy_.record_failed_epoch(token.epoch);
-  if (is_first_error || is_job_refusal(error)) fail_epoch(error);
+  if (!(is_first_error || is_job_refusal(error)) || !record_error(error)) return;
+  context_.participant.restart_epoch(
+      is_transfer_failure(context_.get_state(), error, shard)
+          ? Error(error.get_kind(), fmt::format("{}{}", kTransferFailurePrefix, error.what()))
+          : error);
 }
 
 bool JobErrorHandler::record_error(const Error& error) {

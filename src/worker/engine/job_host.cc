@@ -37,6 +37,7 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
            .is_store_available = [&resources] { return !resources.services.worker_directory.is_renewal_overdue(); },
            .is_outranked =
                [this, &resources] { return loader_->get_task_queue().is_outranked(resources.options.failure_timeout); },
+           .get_exchange_wait = [this] { return get_exchange_wait(); },
            .requests_suspension =
                [this, &admission_queue] {
                  return error_handler_.has_output_error() && !admission_queue.list_waiting_jobs().empty();
@@ -91,6 +92,13 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
   handle_update_(*this);
 }
 
+bool JobHost::awaits_late_reply() const { return executor_ && executor_->get_exchange().awaits_late_reply(); }
+
+ExchangeWait JobHost::get_exchange_wait() const {
+  if (executor_ && executor_->get_exchange().has_blocked_handler()) return ExchangeWait::kOwnHandler;
+  return awaits_late_reply() ? ExchangeWait::kPeer : ExchangeWait::kNone;
+}
+
 void JobHost::handle_tick(Seconds elapsed) {
   if (const JobCache& cache = loader_->get_cache();
       executor_ && !cache.has_room_for_state(cache.get_capacity_bytes() / 2))
@@ -98,7 +106,7 @@ void JobHost::handle_tick(Seconds elapsed) {
   if (const std::optional<double> fraction = progress_.find_fraction())
     admission_.get_ticket().record_progress(*fraction);
   update_participant([this, elapsed](Participant& participant) {
-    loader_->get_definition().update_blocked_uri();
+    loader_->get_definition().update_blocked_uri(awaits_late_reply());
     if (admission_.get_ticket().is_preempted() && !participant.get_state().denied_state_bytes) {
       log_info(get_job_id(), "suspending the job, because an earlier one needs its memory");
       participant.requeue_job(0);

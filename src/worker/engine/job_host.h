@@ -45,6 +45,9 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   // Returns nothing if this worker neither plans the job nor is a member.
   [[nodiscard]] std::optional<JobProgress> get_progress() const;
 
+  // Returns whether a compute thread is blocked until another member answers.
+  [[nodiscard]] bool awaits_late_reply() const;
+
  private:
   std::function<void(Reply)> create_reply_poster();
   StepExecutor& get_executor();
@@ -62,6 +65,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   void perform_action(const StoreOutcome& action);
 
   void handle_prepared_step(StepToken token, PreparedStep step);
+  [[nodiscard]] ExchangeWait get_exchange_wait() const;
   [[nodiscard]] wire::MemberStatistics collect_statistics() const;
 
   std::function<void(const JobHost&)> handle_update_;

@@ -9,6 +9,7 @@
 #include "input/stripe_map.h"
 #include "model/job.h"
 #include "protocol/placement/grid_shape.h"
+#include "shard/block_table.h"
 #include "step/placement_parameters.h"
 #include "step/program_traits.h"
 #include "store/request_quota.h"
@@ -35,7 +36,21 @@ double estimate_request_seconds(const Inventory& inventory) {
   return static_cast<double>(row_group_count) / get_configured_request_rate();
 }
 
+ColumnTagSet decode_column_tags(ByteView encoded) {
+  ColumnTagSet tags;
+  if (encoded.empty()) tags.set();
+  for (ByteReader reader(encoded); !reader.is_at_end();) tags.set(reader.read_fixed<uint16_t>());
+  return tags;
+}
+
 }  // namespace
+
+Bytes encode_column_tags(const Job& job, const Dataset& dataset, const Manifest& manifest) {
+  ByteWriter writer;
+  for (const ManifestColumn* column : manifest.select_columns(job.columns))
+    writer.write_fixed(describe_block_column(job, dataset, *column).tag);
+  return writer.take_bytes();
+}
 
 void summarize_columns(const JobRecord& record, const Job& job, const Dataset& dataset, wire::JobSummary& summary) {
   const ProgramTraits& traits = get_program_traits(record.kind);
@@ -94,11 +109,24 @@ std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Da
                                               const wire::JobSummary& job, const RangeSet& rows) {
   if (!has_listable_stripes(dataset)) return {};
   const StripeMap& stripes = dataset.get_stripes();
+  const ColumnTagSet tags = decode_column_tags(job.column_tags());
   std::vector<StoredStripe> stored;
   for (const RowRange range : rows.get_ranges()) {
     for (const RowRange piece : stripes.split_rows(range)) {
-      stored.push_back({piece, blocks.get_column_groups(dataset.identify_rows(stripes.find_stripe(piece.begin))->digest,
-                                                        job.column_groups(), needs_complete_blocks(job))});
+      const RowRange stripe = stripes.find_stripe(piece.begin);
+      const std::string digest = dataset.identify_rows(stripe)->digest;
+      if (!needs_complete_blocks(job)) {
+        stored.push_back({piece, blocks.get_column_groups(digest, job.column_groups())});
+        continue;
+      }
+      RangeSet missing_rows(piece);
+      for (const auto& [offsets, groups] : blocks.list_complete_groups(digest, job.column_groups(), tags)) {
+        const RowRange part = piece.compute_intersection({stripe.begin + offsets.begin, stripe.begin + offsets.end});
+        if (part.empty()) continue;
+        stored.push_back({part, groups});
+        missing_rows = missing_rows.compute_difference(RangeSet(part));
+      }
+      for (const RowRange part : missing_rows.get_ranges()) stored.push_back({part, {}});
     }
   }
   return stored;

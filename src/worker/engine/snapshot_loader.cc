@@ -11,6 +11,7 @@
 #include "input/dataset.h"
 #include "input/inventory/inventory.h"
 #include "jobs/memory/memory_demand.h"
+#include "protocol/placement/grid_shape.h"
 #include "store/content_object.h"
 #include "worker/engine/apply_outcome.h"
 #include "worker/engine/crash_history.h"
@@ -18,6 +19,7 @@
 #include "worker/inventory/inventory_service.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
+#include "worker/relay/object_relay.h"
 
 namespace exactsplit {
 namespace {
@@ -33,6 +35,20 @@ uint64_t compute_location_checksum(const Dataset& dataset) {
 
 [[noreturn]] void throw_crash_refusal(const std::string& input_description) {
   throw_refused("cannot read {}: 2 workers crashed while reading them; rewrite or remove the files", input_description);
+}
+
+// Returns nothing if the tags would burden each poll, or their manifest a worker that has not admitted the job.
+Bytes load_column_tags(EngineResources& resources, const Job& job, const Dataset& dataset, uint64_t manifest_bytes) {
+  constexpr size_t kMaxColumnCount = 8192;
+  constexpr uint64_t kMemoryDivisor = 64;
+  if (job.columns.size() > kMaxColumnCount || manifest_bytes > resources.options.memory_limit / kMemoryDivisor)
+    return {};
+  try {
+    return encode_column_tags(job, dataset,
+                              *resources.services.object_relay.load_manifest(*job.manifest, std::nullopt));
+  } catch (const Error&) {
+    return {};  // The members report it.
+  }
 }
 
 }  // namespace
@@ -147,6 +163,8 @@ wire::JobSummary SnapshotLoader::create_summary(const std::shared_ptr<const Inve
   summary.set_has_local_input(
       std::ranges::any_of(job->input.paths, [](const std::string& path) { return path.starts_with("local://"); }));
   summarize_columns(*record, *job, *dataset, summary);
+  if (job->manifest && needs_complete_blocks(summary) && !summary.column_groups().empty())
+    summary.set_column_tags(load_column_tags(resources_, *job, *dataset, manifest_bytes));
   const std::lock_guard lock(mutex_);
   stripe_bounds_ = list_stripe_bounds(*dataset);
   return summary;

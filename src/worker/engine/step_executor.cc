@@ -6,6 +6,7 @@
 #include "input/io/read_statistics.h"
 #include "input/read_plan.h"
 #include "shard/bin_source.h"
+#include "shard/block_transfer.h"
 #include "shard/shard_history.h"
 #include "store/s3_client.h"
 #include "worker/engine/block_loader.h"
@@ -191,9 +192,11 @@ void StepExecutor::start_action(PrepareStep action) {
   resources_.event_loop.run_blocking(guard_task<std::lock_guard<std::mutex>>(
       preparation_mutex_, token, {}, [=, this, epoch = epoch_, decisions = std::move(action.decisions)] {
         PreparedStep step = prepare_step(epoch, decisions);
-        exchange_.begin_step(exchange_generation,
-                             {token.epoch, token.step_index, epoch.plan->get_digest(), token.history_checksum},
-                             create_member_finder(epoch.plan, epoch.slot));
+        // At width 1, a member asks only for rows that it has stolen, and can read.
+        const bool shares_rows = epoch.plan->get_row_groups().get_width() > 1;
+        exchange_.begin_step(
+            exchange_generation, {token.epoch, token.step_index, epoch.plan->get_digest(), token.history_checksum},
+            create_member_finder(epoch.plan, epoch.slot), shares_rows ? *find_unreadable_rows(*context_) : RangeSet());
         callbacks_.post_prepared_step(token, std::move(step));
       }));
 }

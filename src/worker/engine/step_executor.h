@@ -47,6 +47,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   // Sets the times of all tasks, and the counts of their reads. Thread-safe.
   void add_statistics(wire::MemberStatistics& statistics) const;
 
+  [[nodiscard]] const JobExchange& get_exchange() const { return exchange_; }
+
  private:
   struct TileAccumulator;
   // Of the epoch's latest lookup.

@@ -35,7 +35,7 @@ ExchangeHeader decode_exchange_header(ByteView bytes) {
   if (!is_exchange_header(bytes)) throw_internal("cannot decode exchange header: it lacks its prefix");
   ByteReader reader(bytes.substr(kPrefix.size()));
   const auto kind = reader.read_fixed<uint8_t>();
-  constexpr auto kMaxKind = static_cast<uint8_t>(ExchangeFrameKind::kUnknownJob);
+  constexpr auto kMaxKind = static_cast<uint8_t>(ExchangeFrameKind::kPending);
   if (kind > kMaxKind) throw_internal("cannot decode exchange header: kind={}, expected at most {}", kind, kMaxKind);
   ExchangeHeader header{.kind = static_cast<ExchangeFrameKind>(kind),
                         .job_key = std::string(reader.read_string()),

@@ -15,6 +15,7 @@ enum class ExchangeFrameKind : uint8_t {
   kDeclined,
   kFailed,      // The handler has thrown, or the member has left the step.
   kUnknownJob,  // The member has not started the job yet, or has left it.
+  kPending,     // Acknowledges a repeated request, which the member has queued or is serving.
 };
 
 // One step of one plan.

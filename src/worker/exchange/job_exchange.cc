@@ -10,6 +10,8 @@ namespace exactsplit {
 namespace {
 
 constexpr std::chrono::milliseconds kUnknownJobRetryDelay{20};
+// Of a required request, in one reply timeout. Counting them, and not the time, excuses this worker's own pauses.
+constexpr int kMaxUnacknowledgedCount = 5;
 
 }  // namespace
 
@@ -43,13 +45,17 @@ class JobExchange::Call final : public PendingReply {
 
   bool wait_until_finished(Clock::time_point time) override {
     const InputWaitScope wait_scope;
+    std::shared_ptr<void> late_scope;
     std::unique_lock lock(exchange_.mutex_);
     while (!is_finished_) {
       if (!exchange_.step_) throw StepCancelledError();
       const Clock::time_point now = Clock::now();
       if (generation_ != exchange_.generation_) {
         start_request();
-      } else if (const Clock::time_point deadline = get_deadline(); now >= deadline) {
+      } else if (const Clock::time_point deadline = get_deadline(); now >= deadline && is_required_) {
+        if (!late_scope) late_scope = mark_late();
+        repeat_request();
+      } else if (now >= deadline) {
         exchange_.record_failure(peer_.incarnation, now);
         is_finished_ = true;
       } else if (retry_time_ && now >= *retry_time_) {
@@ -71,6 +77,9 @@ class JobExchange::Call final : public PendingReply {
     const ExchangeFrameKind kind = std::exchange(response.header.kind, ExchangeFrameKind::kRequest);
     if (is_finished_ || response.header != header_ || response.peer.incarnation != peer_.incarnation) return;
     const Clock::time_point now = Clock::now();
+    unacknowledged_count_ = 0;
+    exchange_.peers_[peer_.incarnation].is_unresponsive = false;
+    if (kind == ExchangeFrameKind::kPending) return;
     if (kind == ExchangeFrameKind::kUnknownJob) {
       retry_time_ = now + kUnknownJobRetryDelay;
     } else if (kind == ExchangeFrameKind::kFailed) {
@@ -89,10 +98,32 @@ class JobExchange::Call final : public PendingReply {
     generation_ = exchange_.generation_;
     header_.step = *exchange_.step_;
     start_time_ = Clock::now();
+    unacknowledged_count_ = 1;
+    is_required_ =
+        !target_.column_group && !exchange_.unreadable_rows_.compute_intersection(RangeSet(target_.shard)).empty();
     const std::optional<WorkerIdentity> peer = exchange_.find_member_(target_);
     if (peer) peer_ = *peer;
-    is_finished_ = !peer || get_deadline() <= start_time_;
+    is_finished_ = !peer || (!is_required_ && get_deadline() <= start_time_);
     if (!is_finished_) transmit_request();
+  }
+
+  [[nodiscard]] std::shared_ptr<void> mark_late() {
+    ++exchange_.late_call_count_;
+    return {&exchange_, [](JobExchange* exchange) { --exchange->late_call_count_; }};
+  }
+
+  // The request or its reply may have been lost with a connection.
+  void repeat_request() {
+    PeerState& state = exchange_.peers_[peer_.incarnation];
+    if (state.last_response_time > start_time_) unacknowledged_count_ = 0;
+    if (unacknowledged_count_ >= (state.is_unresponsive ? 1 : kMaxUnacknowledgedCount)) {
+      state.is_unresponsive = true;
+      throw_unavailable("worker {} acknowledges no request for rows {} to {}, which this worker cannot read",
+                        peer_.api_address, target_.shard.begin, target_.shard.end - 1);
+    }
+    ++unacknowledged_count_;
+    start_time_ = Clock::now();
+    transmit_request();
   }
 
   void transmit_request() {
@@ -100,9 +131,12 @@ class JobExchange::Call final : public PendingReply {
     exchange_.send_frame({peer_, header_, argument_}, TrafficKind::kRowState);
   }
 
+  // Returns when to repeat a required request, or to abandon another.
   [[nodiscard]] Clock::time_point get_deadline() const {
     const PeerState& state = exchange_.peers_[peer_.incarnation];
-    return std::min(std::max(start_time_, state.last_response_time) + exchange_.options_.reply_timeout,
+    const Clock::time_point silence_start_time = std::max(start_time_, state.last_response_time);
+    if (is_required_) return silence_start_time + exchange_.options_.reply_timeout / kMaxUnacknowledgedCount;
+    return std::min(silence_start_time + exchange_.options_.reply_timeout,
                     state.failure_deadline.value_or(Clock::time_point::max()));
   }
 
@@ -112,7 +146,9 @@ class JobExchange::Call final : public PendingReply {
   ExchangeHeader header_;
   std::optional<uint64_t> generation_;  // In which the request was sent.
   WorkerIdentity peer_;
-  Clock::time_point start_time_;
+  bool is_required_ = false;
+  int unacknowledged_count_ = 0;
+  Clock::time_point start_time_;  // Of the request, or of its latest repetition.
   std::optional<Clock::time_point> retry_time_;
   bool is_finished_ = false;
   std::optional<Bytes> reply_;
@@ -140,11 +176,13 @@ uint64_t JobExchange::end_step() {
   return ++generation_;
 }
 
-void JobExchange::begin_step(uint64_t generation, const StepIdentity& step, MemberFinder find_member) {
+void JobExchange::begin_step(uint64_t generation, const StepIdentity& step, MemberFinder find_member,
+                             RangeSet unreadable_rows) {
   const std::scoped_lock lock(mutex_);
   if (generation != generation_) return;
   step_ = step;
   find_member_ = std::move(find_member);
+  unreadable_rows_ = std::move(unreadable_rows);
   peers_.clear();
   server_.begin_step(step);
 }

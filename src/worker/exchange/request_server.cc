@@ -107,13 +107,32 @@ void RequestServer::end_step() {
 
 void RequestServer::wait_for_handlers() {
   std::unique_lock lock(mutex_);
-  handler_returned_.wait(lock, [this] {
-    return std::ranges::all_of(levels_, [](const Level& level) { return level.running_requests.empty(); });
-  });
+  handler_returned_.wait(lock, [this] { return !has_running_handler(); });
+}
+
+bool RequestServer::has_running_handler() const {
+  return std::ranges::any_of(levels_, [](const Level& level) { return !level.running_requests.empty(); });
+}
+
+bool RequestServer::has_blocked_handler(std::chrono::steady_clock::duration duration) const {
+  const std::scoped_lock lock(mutex_);
+  return has_running_handler() && std::chrono::steady_clock::now() - progress_time_ >= duration;
+}
+
+bool RequestServer::contains_request(const ExchangeFrame& request) const {
+  const auto is_same = [&](const ExchangeFrame& other) {
+    return other.header.request_id == request.header.request_id && other.peer.incarnation == request.peer.incarnation &&
+           other.header == request.header;
+  };
+  return std::ranges::any_of(early_requests_, is_same) || std::ranges::any_of(levels_, [&](const Level& level) {
+           return std::ranges::any_of(level.waiting_requests, is_same) ||
+                  std::ranges::any_of(level.running_requests, is_same);
+         });
 }
 
 void RequestServer::handle_request(ExchangeFrame request) {
   const std::scoped_lock lock(mutex_);
+  if (contains_request(request)) return send_status(request, ExchangeFrameKind::kPending);
   queue_request(std::move(request));
 }
 
@@ -172,6 +191,7 @@ void RequestServer::serve_requests(RequestLevel level_id) {
       continue;
     }
     level.last_turns[request->peer.incarnation] = ++level.turn_count;
+    if (!has_running_handler()) progress_time_ = std::chrono::steady_clock::now();
     level.running_requests.splice(level.running_requests.end(), level.waiting_requests, request);
     const Method& method = methods_.find(request->header.method_name)->second;
     const std::shared_ptr<SendWindow> window = window_;
@@ -179,6 +199,7 @@ void RequestServer::serve_requests(RequestLevel level_id) {
     serve_request(method, *request, *window);
     lock.lock();
     level.running_requests.erase(request);
+    progress_time_ = std::chrono::steady_clock::now();
     handler_returned_.notify_all();
   }
 }

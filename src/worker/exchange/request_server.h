@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <condition_variable>
 #include <functional>
 #include <list>
@@ -43,7 +44,11 @@ class RequestServer {
   // Blocks until no handler runs.
   void wait_for_handlers();
 
+  // A request that it has not answered yet is only acknowledged.
   void handle_request(ExchangeFrame request);
+
+  // Returns whether handlers have been running for `duration`, and none has returned.
+  [[nodiscard]] bool has_blocked_handler(std::chrono::steady_clock::duration duration) const;
 
   // Returns the level of the handler that the calling thread runs, if it does.
   static std::optional<RequestLevel> get_thread_level();
@@ -70,17 +75,20 @@ class RequestServer {
   void serve_requests(RequestLevel level_id);
   void serve_request(const Method& method, const ExchangeFrame& request, SendWindow& window) const;
   void send_status(const ExchangeFrame& request, ExchangeFrameKind kind) const;
-  // Requires mutex_.
+  // These require mutex_.
   void queue_request(ExchangeFrame request);
+  [[nodiscard]] bool contains_request(const ExchangeFrame& request) const;
+  [[nodiscard]] bool has_running_handler() const;
 
   const Options options_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable handler_returned_;
   std::multimap<std::string, Method> methods_;
   StepIdentity step_;  // The latest that has begun.
   bool is_step_running_ = false;
   std::shared_ptr<SendWindow> window_;  // Of the step, so that replies to a lost peer block no later one.
   bool is_stopping_ = false;
+  std::chrono::steady_clock::time_point progress_time_;  // When a handler last returned, or started as the only one.
   std::vector<ExchangeFrame> early_requests_;
   std::array<Level, 2> levels_;  // By RequestLevel.
 };

@@ -198,6 +198,56 @@ TEST_P(BlockStoreTest, ReplacesEarlierEdgesInPreparationOrSecondSearch) {
   EXPECT_EQ(TestJob(worker).scan_blocks("s", kCapacity, "c"), kCapacity);
 }
 
+// Each segment has 10 blocks, of which the later jobs use 5.
+TEST_P(BlockStoreTest, ReplacesUnusedBlocksOfUsedSegmentsInSecondSearch) {
+  constexpr size_t kCount = 5 * kCapacity;
+  options_.disk_bytes = 2 * kCount * get_charged_size(kBlockBytes) + 40 * kSegmentOverheadBytes;
+  TestWorker worker(options_);
+  {
+    TestJob job(worker);
+    for (size_t index = 0; index < 2 * kCount; ++index) {
+      const BlockKey key = create_key("s", index / 2, index % 2 == 0 ? "kept" : "unused");
+      job.blocks.insert_block(key, job.create_buffer(key));
+    }
+  }
+  for (const size_t expected_count : {size_t{0}, size_t{0}, kCount / 2}) {
+    TestJob job(worker);
+    EXPECT_EQ(job.scan_blocks("s", kCount, "kept"), kCount);
+    EXPECT_NEAR(job.scan_blocks("s", kCount / 2, "new"), expected_count, 3);
+  }
+}
+
+TEST_P(BlockStoreTest, ListsRowsOfGroupsThatHaveAllColumnsOfTheJob) {
+  {
+    TestWorker worker(options_);
+    TestJob job(worker);
+    for (const BlockCoverage coverage : {BlockCoverage{0, 100, 1}, {0, 10, 1}, {0, 60, 2}, {0, 100, 3}}) {
+      const BlockKey key{"s", fmt::format("{}/{}", coverage.column_tag, coverage.end_row), 5, false, coverage};
+      job.blocks.insert_block(key, job.create_buffer(key));
+    }
+  }
+  const std::vector<StripePart> parts =
+      TestWorker(options_).store.list_complete_groups("s", Bytes(6, 2), ColumnTagSet().set(1).set(2));
+  RangeSet rows;
+  for (const StripePart& part : parts) {
+    if (part.column_groups[5]) rows.insert(part.rows);
+  }
+  EXPECT_EQ(rows, RangeSet({0, 60}));
+}
+
+TEST_P(BlockStoreTest, ReleasesSpaceOfBlocksWhoseEntriesWereLost) {
+  options_.disk_bytes *= 10'000;
+  EXPECT_EQ(restart_and_scan("s", 40), 0);
+  for (const fs::path& path : list_files()) {
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    file.seekp(static_cast<std::streamoff>(get_table_entry_offset(1))) << Bytes(40 * kTableEntryBytes, '\0');
+  }
+  const size_t kept_count = list_files().size();
+  EXPECT_LE(TestWorker(options_).store.get_statistics().disk_bytes, kept_count * 2 * kSlotBytes);
+  EXPECT_LE(measure_cluster_blocks(options_.owner), kept_count * 2 * kSlotBytes);
+  EXPECT_EQ(restart_and_scan("s", 40), kept_count);
+}
+
 TEST_P(BlockStoreTest, GivesTheRoomOfExpendableBlocksToOthers) {
   const auto create_expendable_key = [](size_t index) {
     return BlockKey{"rows", fmt::format("anchors{}", index), kNoColumnGroup, /*is_expendable=*/true};
@@ -211,7 +261,7 @@ TEST_P(BlockStoreTest, GivesTheRoomOfExpendableBlocksToOthers) {
   }
   TestWorker worker(options_);
   TestJob job(worker);
-  EXPECT_TRUE(worker.store.get_column_groups("rows", "", /*needs_all_columns=*/false).none());
+  EXPECT_TRUE(worker.store.get_column_groups("rows").none());
   job.blocks.announce_stripe("rows");
   EXPECT_FALSE(job.blocks.can_store_block(kBlockBytes));
   EXPECT_TRUE(job.blocks.can_keep_block(kBlockBytes));

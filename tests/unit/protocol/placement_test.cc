@@ -2,6 +2,7 @@
 
 #include "protocol/membership/plan_builder.h"
 #include "protocol/placement/block_summary.h"
+#include "protocol/placement/holder_selection.h"
 
 namespace exactsplit {
 namespace {
@@ -254,6 +255,23 @@ TEST(BlockSummaryTest, OmitsTheBlocksOfStolenTasks) {
       summarize_blocks({{{{0, 10}, ColumnGroupSet(0xff)}, {{10, 20}, ColumnGroupSet(0x80)}}});
   EXPECT_EQ(decode_range_set(summary.rows()), RangeSet({0, 10}));
   EXPECT_EQ(decode_column_groups(summary.column_groups()), ColumnGroupSet(0xff));
+}
+
+TEST(BlockSummaryTest, ReportsFewHeldGroupsBesideManyOfOwnLocalRows) {
+  const wire::BlockSummary summary =
+      summarize_blocks({{{{0, 10}, ColumnGroupSet(0xffff)}, {{10, 40}, ColumnGroupSet(1)}}},
+                       /*fetches_blocks=*/true, /*own_row_count=*/10);
+  EXPECT_EQ(decode_range_set(summary.rows()), RangeSet({0, 40}));
+  EXPECT_EQ(decode_column_groups(summary.column_groups()), ColumnGroupSet(1));
+}
+
+TEST(PlacementTest, EndsTransfersOnlyAfterAFailureOnAnotherMembersRows) {
+  for (const std::string_view prefix : {std::string_view(), kTransferFailurePrefix}) {
+    PlanRequest request = create_local_request(/*moves_blocks=*/true);
+    request.previous = build_plan(request).plan;
+    request.candidates[3].reply.add_failures()->set_description(fmt::format("{}cannot read", prefix));
+    EXPECT_EQ(count_held_groups(*build_plan(request).plan, 1), prefix.empty() ? 25 : 0);
+  }
 }
 
 TEST(BlockSummaryTest, StaysSmallForScatteredStripes) {

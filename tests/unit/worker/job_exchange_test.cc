@@ -5,6 +5,7 @@
 #include <atomic>
 #include <deque>
 #include <future>
+#include <random>
 
 #include "worker/engine/event_loop.h"
 
@@ -30,7 +31,8 @@ class JobExchangeTest : public testing::Test {
           if (holds_charges_) held_charges_.push_back(charge);
           ExchangeHeader decoded = decode_exchange_header(header);
           if (alter_header_) alter_header_(decoded);
-          dispatchers_[peer.incarnation - 1].handle_frame({index + 1}, encode_exchange_header(decoded), payload);
+          for (size_t count = count_deliveries_ ? count_deliveries_(decoded) : 1; count > 0; --count)
+            dispatchers_[peer.incarnation - 1].handle_frame({index + 1}, encode_exchange_header(decoded), payload);
         });
       });
     }
@@ -63,9 +65,12 @@ class JobExchangeTest : public testing::Test {
   }
 
   void begin_step(size_t index, StepIdentity step) {
-    exchanges_[index]->begin_step(exchanges_[index]->end_step(), step, [index](const RequestTarget& target) {
-      return target.shard.begin == index ? std::nullopt : std::optional(WorkerIdentity{target.shard.begin + 1});
-    });
+    exchanges_[index]->begin_step(
+        exchanges_[index]->end_step(), step,
+        [index](const RequestTarget& target) {
+          return target.shard.begin == index ? std::nullopt : std::optional(WorkerIdentity{target.shard.begin + 1});
+        },
+        unreadable_rows_);
   }
 
   static std::optional<Bytes> echo_argument(RowRange shard, ByteView argument) {
@@ -74,6 +79,8 @@ class JobExchangeTest : public testing::Test {
 
   JobExchange::Clock::duration reply_timeout_ = 60s;
   std::function<void(ExchangeHeader&)> alter_header_;
+  std::function<size_t(const ExchangeHeader&)> count_deliveries_;  // Runs on the network's thread.
+  RangeSet unreadable_rows_;
   std::atomic<bool> holds_charges_ = false;
   std::vector<std::shared_ptr<void>> held_charges_;
   EventLoop network_;
@@ -155,6 +162,55 @@ TEST_F(JobExchangeTest, IgnoresAReplyToAnotherRequestAndThenSkipsThePeer) {
   const uint64_t sent_bytes = exchange.get_sent_bytes(TrafficKind::kRowState);
   EXPECT_EQ(exchange.fetch_reply(kLeafMethod, get_target(1), "b"), std::nullopt);
   EXPECT_EQ(exchange.get_sent_bytes(TrafficKind::kRowState), sent_bytes);
+}
+
+TEST_F(JobExchangeTest, WaitsForRequiredReplyWhileThePeerAcknowledges) {
+  reply_timeout_ = 500ms;
+  unreadable_rows_ = RangeSet({1, 2});
+  std::promise<void> release;
+  count_deliveries_ = [&, count = 0](const ExchangeHeader& header) mutable {
+    if (header.kind == ExchangeFrameKind::kPending && ++count == 8) {
+      EXPECT_TRUE(exchanges_[0]->awaits_late_reply());
+      EXPECT_TRUE(exchanges_[1]->has_blocked_handler());
+      release.set_value();
+    }
+    return 1;
+  };
+  JobExchange& exchange = start_member(0);
+  start_member(1, [is_released = release.get_future().share()](RowRange shard, ByteView argument) {
+    is_released.wait();
+    return echo_argument(shard, argument);
+  });
+  EXPECT_EQ(exchange.fetch_reply(kLeafMethod, get_target(1), "a"), "1:a");
+  EXPECT_FALSE(exchange.awaits_late_reply());
+}
+
+TEST_F(JobExchangeTest, ThrowsIfRequiredRequestsAreNeverAcknowledged) {
+  reply_timeout_ = 100ms;
+  unreadable_rows_ = RangeSet({1, 2});
+  count_deliveries_ = [](const ExchangeHeader& /*header*/) { return 0; };
+  EXPECT_THROW(start_member(0).fetch_reply(kLeafMethod, get_target(1), "a"), Error);
+}
+
+// A seed decides the fate of each frame of each request, whatever the order of the threads.
+TEST_F(JobExchangeTest, AnswersEachRequiredRequestDespiteLostAndDuplicatedFrames) {
+  reply_timeout_ = 1s;
+  unreadable_rows_ = RangeSet({0, 3});
+  count_deliveries_ = [frame_counts = std::map<std::pair<uint64_t, ExchangeFrameKind>, uint64_t>()](
+                          const ExchangeHeader& header) mutable -> size_t {
+    const uint64_t index = frame_counts[{header.argument_checksum, header.kind}]++;
+    std::mt19937_64 random(header.argument_checksum + 2 * static_cast<uint64_t>(header.kind) + 16 * index);
+    return index == 0 ? random() % 3 : 1 + random() % 2;
+  };
+  for (size_t index = 0; index < 3; ++index) start_member(index);
+  std::vector<std::future<std::optional<Bytes>>> replies(30);
+  for (size_t seed = 0; seed < replies.size(); ++seed) {
+    replies[seed] = std::async(std::launch::async, [this, seed] {
+      return exchanges_[seed % 3]->fetch_reply(kLeafMethod, get_target((seed + 1) % 3), std::to_string(seed));
+    });
+  }
+  for (size_t seed = 0; seed < replies.size(); ++seed)
+    EXPECT_EQ(replies[seed].get(), fmt::format("{}:{}", (seed + 1) % 3, seed));
 }
 
 TEST_F(JobExchangeTest, ServesPeersInTurn) {
