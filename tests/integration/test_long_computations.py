@@ -1,16 +1,14 @@
-"""Known bugs: the solver of `constraints` and exact scoring neither yield nor count as progress."""
+"""The solver of `constraints` and exact scoring run on the job's threads, and end with the job."""
 
 import os
 
 import numpy as np
-import pytest
 from deployment import Deployment
 from support.program import wait_until
 from test_input_memory import create_parquet_job
 from worker_usage import has_job_ended, wait_within_cpu_time
 
 
-@pytest.mark.xfail(strict=False, reason="the solver runs inside the save, so its time counts as a hung store write")
 def test_worker_stays_healthy_while_it_solves_constraints(tmp_path):
     row_count, random = 2_000_000, np.random.default_rng(1)
     columns = {f"x{index}": random.standard_normal(row_count, "float32") for index in range(5)}
@@ -45,7 +43,6 @@ def test_worker_stays_healthy_while_it_solves_constraints(tmp_path):
             worker.wait_for_result(job_path)
 
 
-@pytest.mark.xfail(strict=False, reason="the scoring of a column does not test for a cancellation")
 def test_cancelled_scoring_releases_its_thread(tmp_path):
     row_count, random = 500_000, np.random.default_rng(1)
     # With this offset, the floating-point bounds exclude no candidate.

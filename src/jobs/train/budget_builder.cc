@@ -8,8 +8,8 @@
 #include "common/canonical_json.h"
 #include "jobs/train/column_step.h"
 #include "jobs/train/policy_nodes.h"
+#include "jobs/train/totals_encoding.h"
 #include "model/job.h"
-#include "scoring/count_encoding.h"
 #include "scoring/sums/sum_histogram.h"
 
 namespace exactsplit {
@@ -62,17 +62,6 @@ struct NodeHistogram {
     check_sum_conservation(totals, node.get_totals());
   }
 };
-
-void write_totals(ByteWriter& writer, const Totals& totals) {
-  write_counts(writer, totals.counts);
-  write_sums(writer, totals.sums);
-}
-
-Totals read_totals(ByteReader& reader) {
-  Totals totals{.counts = read_counts(reader)};
-  totals.sums = read_sums(reader, totals.counts);
-  return totals;
-}
 
 // Returns the bin count and the totals of each selection that is kept.
 Bytes encode_selections(const NodeHistogram& histogram, Selection select, uint32_t group_count) {

@@ -7,6 +7,7 @@
 #include "jobs/memory/memory_demand.h"
 #include "jobs/policy/policy_index.h"
 #include "jobs/reuse/result_cache.h"
+#include "jobs/train/allocation_step.h"
 #include "jobs/train/budget_builder.h"
 #include "jobs/train/cutoff_builder.h"
 #include "jobs/train/fingerprint_builder.h"
@@ -84,6 +85,11 @@ class TrainProgram final : public StagedProgram {
         [this](const ResultEntries& decision) { budget_->apply_selection_decision(decision); });
     add_stage([this] { return budget_->create_event_step(kTreeEndProgress); },
               [this](const ResultEntries& decision) { budget_->apply_event_decision(decision); });
+    add_stage(
+        [this] {
+          return create_allocation_step([this] { return budget_->build_allocation(build_nodes()); }, kTreeEndProgress);
+        },
+        [this](const ResultEntries& decision) { allocation_ = read_allocation(decision); });
   }
 
   JobOutput build_output() override {
@@ -92,9 +98,9 @@ class TrainProgram final : public StagedProgram {
                   .row_count = freezing_.get_totals().row_count,
                   .filtered_row_count = freezing_.get_totals().filtered_row_count,
                   .settings = job.settings,
-                  .nodes = build_policy_nodes(job.settings, strata_, *tree_->get_tree(), tree_->get_runner_ups()),
+                  .nodes = build_nodes(),
                   .cutoffs = cutoffs_->list_cutoffs()};
-    if (budget_) policy.allocation = budget_->build_allocation(policy.nodes);
+    policy.allocation = allocation_;
     Bytes result = encode_policy(policy);
     const PolicyEntry entry{compute_sha256(result), context_.job_id};
     // A job's own manifest has each of its texts.
@@ -116,6 +122,10 @@ class TrainProgram final : public StagedProgram {
   }
 
  private:
+  [[nodiscard]] std::vector<PolicyNode> build_nodes() const {
+    return build_policy_nodes(context_.job->settings, strata_, *tree_->get_tree(), tree_->get_runner_ups());
+  }
+
   std::unique_ptr<Step> create_weight_step() {
     if (!weights_) {
       weights_ = WeightValidation{.checks_propensities = context_.job->settings.treatment.check_balance,
@@ -192,6 +202,7 @@ class TrainProgram final : public StagedProgram {
   std::optional<CutoffBuilder> cutoffs_;
   std::optional<WeightValidation> weights_;
   std::optional<BudgetBuilder> budget_;
+  std::optional<Allocation> allocation_;
 };
 
 }  // namespace

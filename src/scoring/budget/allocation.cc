@@ -8,6 +8,7 @@
 #include <limits>
 #include <string>
 
+#include "common/computation_scope.h"
 #include "common/error.h"
 #include "model/constraint_settings.h"
 #include "scoring/budget/knapsack.h"
@@ -201,6 +202,7 @@ Allocation compute_allocation(const Settings& settings, std::span<const PolicyNo
   for (const LimitSettings& limit : settings.constraints->limits) problem.maximums.push_back(limit.maximum);
   std::vector<std::vector<LeafOption>> options;
   for (const BudgetLeaf& leaf : leaves) {
+    check_computation();
     problem.leaves.emplace_back();
     for (const LeafOption& option : options.emplace_back(list_options(settings, leaf, nodes[leaf.node_index])))
       problem.leaves.back().push_back(evaluate_option(settings, leaf, option, total_size));

@@ -6,6 +6,7 @@
 #include <span>
 #include <utility>
 
+#include "common/computation_scope.h"
 #include "scoring/budget/neighborhood_search.h"
 
 namespace exactsplit {
@@ -318,6 +319,7 @@ class ExactSearch {
       if (!count_steps(segments_.size())) return false;
       StateFrontier frontier;
       for (uint32_t state_index = 0; state_index < states.size(); ++state_index) {
+        check_computation();
         for (const PricedOption& option : leaves_[position - 1].options) {
           sums.assign_sum(states[state_index], option);
           if (sums.loss >= max_loss_) break;

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "common/computation_scope.h"
 #include "common/error.h"
 #include "scoring/budget/exact_search.h"
 #include "scoring/budget/integer_problem.h"
@@ -16,6 +17,7 @@ using RationalRow = std::vector<Rational>;
 
 // Returns the index of the first of `rows` with the greatest dot product with `weights`.
 uint32_t find_best_row(std::span<const IntegerRow> rows, const IntegerRow& weights) {
+  check_computation();
   uint32_t best_index = 0;
   mpz_class best_product;
   mpz_class product;
@@ -187,6 +189,7 @@ class LocalSearch {
     std::optional<Move> best;
     Move move;
     for (move.leaf = 0; move.leaf < assignment.size(); ++move.leaf) {
+      check_computation();
       const std::vector<IntegerRow>& options = problem_.leaves[move.leaf];
       const IntegerRow& current = options[assignment[move.leaf]];
       IntegerRow remainder = totals;

@@ -6,6 +6,8 @@
 #include <tuple>
 #include <utility>
 
+#include "common/computation_scope.h"
+
 namespace exactsplit {
 namespace {
 
@@ -95,6 +97,7 @@ bool search_neighborhood(const IntegerProblem& problem, std::vector<std::vector<
   bool is_exhaustive = true;
   std::array<NeighborhoodHalf, 2> halves;
   for (const size_t leaf : leaves) {
+    check_computation();
     const std::vector<IntegerRow>& rows = problem.leaves[leaf];
     std::ranges::sort(candidates[leaf], {}, [&](const uint32_t& option) { return std::tie(rows[option][1], option); });
     std::vector<uint32_t> options = select_neighbors(candidates[leaf], assignment[leaf], option_count, pass_index);

@@ -5,6 +5,7 @@
 #include <limits>
 #include <vector>
 
+#include "common/computation_scope.h"
 #include "scoring/conservation.h"
 #include "scoring/cutoff/cutoff_objective.h"
 #include "scoring/cutoff/objective_formula.h"
@@ -127,6 +128,7 @@ class CutoffScan {
     const auto is_better = [&](const SmallFraction& value) {
       const std::partial_ordering order = value <=> best_value;
       if (order != std::partial_ordering::unordered) return std::is_gt(order);
+      check_computation();
       return compute_exact_value(rows.counts).value > compute_exact_value(best_counts).value;
     };
     for (const CutoffCandidate& candidate : candidates) {

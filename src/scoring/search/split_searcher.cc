@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "common/computation_scope.h"
 #include "scoring/conservation.h"
 #include "scoring/filter/split_filter.h"
 #include "scoring/search/tie_detector.h"
@@ -107,6 +108,7 @@ class CriterionSearch {
     if (split.gain_bounds.upper < incumbent.gain_bounds.lower) return false;
     if (split.gain_bounds.lower > incumbent.gain_bounds.upper) return true;
     if (tie_detector_.proves_equal_gains(split, incumbent)) return precedes_on_tie(split, incumbent);
+    check_computation();
     const Rational& gain = get_exact_gain(split);
     const Rational& incumbent_gain = get_exact_gain(incumbent);
     return gain == incumbent_gain ? precedes_on_tie(split, incumbent) : gain > incumbent_gain;

@@ -5,6 +5,7 @@
 #include <limits>
 #include <vector>
 
+#include "common/computation_scope.h"
 #include "scoring/class_counts.h"
 #include "scoring/evidence.h"
 #include "scoring/sum_estimates.h"
@@ -143,6 +144,7 @@ CutoffResult search_sum_cutoff(const Settings& settings, const CutoffSettings& c
   std::vector<double> upper_bounds(value_bin_count + 1, kUndefinedBound);
   double threshold = accepts_empty ? 0 : std::numeric_limits<double>::lowest();
   visit_selections(histogram, cutoff.select, [&](uint32_t bin_count, const Totals& selection) {
+    check_computation();
     if (const uint64_t row_count = count_rows(selection.counts);
         row_count < row_counts.begin || row_count >= row_counts.end)
       return;
@@ -159,6 +161,7 @@ CutoffResult search_sum_cutoff(const Settings& settings, const CutoffSettings& c
   std::optional<Rational> best_value = accepts_empty ? std::optional<Rational>(0) : std::nullopt;
   visit_selections(histogram, cutoff.select, [&](uint32_t bin_count, const Totals& selection) {
     if (upper_bounds[bin_count] < threshold) return;
+    check_computation();
     const std::optional<ObjectiveValue> objective = compute_sum_objective(settings, cutoff, selection);
     if (!objective || (best_value && objective->value <= *best_value)) return;
     best_value = objective->value;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <utility>
 
+#include "common/computation_scope.h"
 #include "scoring/split/criteria.h"
 #include "scoring/sum_estimates.h"
 #include "scoring/sums/prefix_blocks.h"
@@ -137,6 +138,7 @@ class SumSplitSearcher::FeatureScan {
     if (!may_be_valid(left_boxes_) || !may_be_valid(right_boxes_)) return;
     const GainBounds bounds = bound_gain();
     if (is_discarded(bounds.upper)) return;
+    check_computation();
     Split split{.feature_index = feature_index_,
                 .bin = histogram_.get_original_bin(bin),
                 .missing_goes_left = has_missing_ ? missing_goes_left : 2 * count_rows(left_.counts) > row_count_,

@@ -1,6 +1,7 @@
 #include "worker/engine/step_executor.h"
 
 #include "cache/heap.h"
+#include "common/computation_scope.h"
 #include "common/stopwatch.h"
 #include "input/io/file_reader.h"
 #include "input/io/read_statistics.h"
@@ -495,6 +496,11 @@ void StepExecutor::start_action(MergeTile action) {
 void StepExecutor::start_action(FinalizeTile action) {
   submit_task(Activity::kFinalize, action.token, action.task, {},
               [this, token = action.token, task = action.task, partials = std::move(action.partials)] {
+                // Exact scoring and the solver of `constraints` can take minutes.
+                const ComputationScope scope([this] {
+                  // Yields to urgent jobs, and throws once the job has ended on this worker.
+                  loader_->get_task_queue().run_parallel(1, [this](size_t) { record_task_times(); });
+                });
                 post_result(token, TileFinalized{task.tile_index, step_->finalize_tile(task, list_views(partials))});
               });
 }
