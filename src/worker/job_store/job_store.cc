@@ -179,7 +179,10 @@ bool JobStore::probe_record(const std::string& job_id) { return store_.probe_obj
 JobStore::Submission JobStore::begin_submission(const JobRecord& record) {
   Submission submission{};
   run_concurrently([&] { store_.check_readable(); },
-                   [&] { submission.reservation = std::make_unique<JobReservation>(store_, pool_id_, record.id); },
+                   [&] {
+                     submission.reservation = std::make_unique<JobReservation>(
+                         store_, pool_id_, record, std::bind_front(&JobStore::read_listed_record, this));
+                   },
                    [&] { check_request_id_is_usable(record); },
                    [&] { submission.has_record = probe_record(record.id); });
   submission.age.restart();

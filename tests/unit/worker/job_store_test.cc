@@ -243,6 +243,22 @@ TEST_F(JobStoreTest, DeclinesOnlyNewJobsAtUnfinishedJobLimit) {
   EXPECT_FALSE(job_store_.submit_job(record_));
 }
 
+TEST_F(JobStoreTest, AcceptsFewJobsOfOtherSubmittersAndPrioritiesInFullPool) {
+  size_t request_count = 0;
+  const auto submit_job = [&](const std::string& submitter, JobPriority priority) {
+    JobRecord record = create_record(std::to_string(request_count++));
+    record.submitter = submitter;
+    record.priority = priority;
+    job_store_.submit_job(record);
+  };
+  for (size_t index = 0; index < kMaxUnfinishedJobCount; ++index) submit_job("alice", JobPriority::kHigh);
+  EXPECT_THAT([&] { submit_job("alice", JobPriority::kHigh); }, throws_error(ErrorKind::kUnavailable, "limit=256"));
+  for (size_t index = 0; index < kGuaranteedJobCount; ++index) submit_job("bob", JobPriority::kNormal);
+  EXPECT_THAT([&] { submit_job("bob", JobPriority::kNormal); }, throws_error(ErrorKind::kUnavailable, "limit=256"));
+  submit_job("bob", JobPriority::kHigh);
+  EXPECT_EQ(node_.store->list("active/").size(), kMaxUnfinishedJobCount + kGuaranteedJobCount + 1);
+}
+
 TEST_F(JobStoreTest, SkipsOutcomesOfLostRecordsWithSameId) {
   for (const int payoff : {1, 2, 3}) {
     record_.job_document["payoff"] = payoff;
