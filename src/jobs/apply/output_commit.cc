@@ -5,6 +5,7 @@
 #include "model/json_field.h"
 #include "store/object_format.h"
 #include "store/store.h"
+#include "store/unreadable_object.h"
 
 namespace exactsplit {
 namespace {
@@ -21,6 +22,11 @@ Json create_commit(const OutputDirectory& output, const OutputIdentity& identity
           {"ancestor_inodes", output.list_ancestor_inodes()},
           {"file_system_id", output.compute_file_system_id()},
           {"summary", summary}};
+}
+
+std::string describe_corruption(const std::string& key) {
+  return fmt::format("cannot complete the output: the store object {} is corrupt; submit the job with a new output",
+                     key);
 }
 
 size_t get_part_count(const Bytes& summary) { return Json::parse(summary).at("file_count"); }
@@ -79,7 +85,8 @@ void OutputCommit::commit_output(const OutputDirectory& output, const Bytes& sum
   // An earlier release may have completed the output, with other keys in its _SUCCESS.
   const bool is_legacy_output = !output.check_parts(get_part_count(summary)).legacy_request_digest.empty();
   const std::optional<Json> legacy_commit = is_legacy_output ? find_commit(output) : std::nullopt;
-  const Json stored = store_document(legacy_commit.value_or(create_commit(output, output.get_identity(), summary)));
+  const Json stored =
+      store_document(key_, legacy_commit.value_or(create_commit(output, output.get_identity(), summary)));
   if (stored.value("summary", "") != summary)
     throw_refused("cannot complete {}: the job has ended", quote_text(output_uri_));
   write_summary(output, summary);
@@ -95,36 +102,45 @@ void OutputCommit::write_summary(const OutputDirectory& output, const Bytes& sum
 
 OutputCommit::Decision OutputCommit::abort_output(const Json& reason, const Volume& volume,
                                                   bool requires_output) const {
-  std::optional<Json> document = load_document();
+  auto [key, document] = find_document();
   if (!document) {
-    document =
-        store_document(recover_commit(volume, requires_output)
-                           .value_or(Json{{"format", kFormatVersion}, {"decision", "abort"}, {"reason", reason}}));
+    // The corrupt decision may be a commit, which only its _SUCCESS can show.
+    const bool is_corrupt = key != key_;
+    Json abort = {{"format", kFormatVersion}, {"decision", "abort"}, {"reason", reason}};
+    if (is_corrupt && reason.at("state") != "cancelled") abort["reason"]["error"] = describe_corruption(key_);
+    document = store_document(key, recover_commit(volume, requires_output || is_corrupt).value_or(abort));
   }
   if (document->at("decision") != "commit") return {.abort_reason = document->at("reason")};
   complete_commit(*document);
   return {.summary = document->at("summary").get<Bytes>()};
 }
 
-std::optional<Json> OutputCommit::load_document() const {
-  try {
-    const std::optional<Bytes> bytes = store_.get(key_);
-    if (!bytes) return std::nullopt;
-    Json document = parse_strict_json(*bytes, key_);
-    JsonField(document, key_).check_format(kFormatVersion);
-    return std::make_optional(std::move(document));
-  } catch (const Error& error) {
-    // Without the decision, no outcome is safe, so the job waits for the repair of a corrupt object.
-    throw Error(ErrorKind::kUnavailable, error.what(), error.get_cause());
+// A corrupt object cannot be removed safely, so all workers continue with the same next key.
+std::pair<std::string, std::optional<Json>> OutputCommit::find_document() const {
+  for (size_t skipped_count = 0;; ++skipped_count) {
+    const std::string key =
+        skipped_count == 0 ? key_ : fmt::format("{}/{}/commit", key_.substr(0, key_.rfind('/')), skipped_count);
+    try {
+      const std::optional<Bytes> bytes = repeat_read_if_corrupt([&] { return store_.get(key); });
+      if (!bytes) return {key, std::nullopt};
+      Json document = parse_strict_json(*bytes, key);
+      JsonField(document, key).check_format(kFormatVersion);
+      return {key, std::make_optional(std::move(document))};
+    } catch (const Error& error) {
+      // No outcome is safe without a decision that a later attempt or release can read.
+      if (error.get_kind() != ErrorKind::kInternal)
+        throw Error(ErrorKind::kUnavailable, error.what(), error.get_cause());
+    }
   }
 }
 
-Json OutputCommit::store_document(const Json& document) const {
+Json OutputCommit::store_document(const std::string& key, const Json& document) const {
   // An error message may quote input that is not UTF-8.
-  if (store_.put_if_absent(key_, document.dump(-1, ' ', false, Json::error_handler_t::replace))) return document;
-  std::optional<Json> stored = load_document();
-  if (!stored) throw_unavailable("cannot read {}, which the store reports as present", key_);
-  return std::move(*stored);
+  if (store_.put_if_absent(key, document.dump(-1, ' ', false, Json::error_handler_t::replace))) return document;
+  auto [stored_key, stored] = find_document();
+  if (stored) return std::move(*stored);
+  if (stored_key != key) throw_refused("{}", describe_corruption(key));
+  throw_unavailable("cannot read {}, which the store reports as present", key);
 }
 
 std::optional<Json> OutputCommit::find_commit(const OutputDirectory& output) const {

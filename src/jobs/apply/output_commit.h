@@ -55,9 +55,11 @@ class OutputCommit {
 
  private:
   [[nodiscard]] bool is_aborted(const OutputIdentity& identity) const;
-  [[nodiscard]] std::optional<nlohmann::json> load_document() const;
-  // Returns the first document that was stored.
-  [[nodiscard]] nlohmann::json store_document(const nlohmann::json& document) const;
+  // Returns the first key that has no corrupt object, and its document if it has one.
+  [[nodiscard]] std::pair<std::string, std::optional<nlohmann::json>> find_document() const;
+  [[nodiscard]] std::optional<nlohmann::json> load_document() const { return find_document().second; }
+  // Returns the first document that was stored. Throws kRefused if `key` has a corrupt object and no successor.
+  [[nodiscard]] nlohmann::json store_document(const std::string& key, const nlohmann::json& document) const;
   [[nodiscard]] std::optional<nlohmann::json> recover_commit(const Volume& volume, bool requires_output) const;
   // Returns the commit that an existing _SUCCESS of this job implies.
   [[nodiscard]] std::optional<nlohmann::json> find_commit(const OutputDirectory& output) const;

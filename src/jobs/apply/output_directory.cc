@@ -151,8 +151,8 @@ auto OutputDirectory::run_operation(std::chrono::milliseconds timeout, Function 
       return Result(std::move(*result));
     }
   } catch (const MissingBucketError& error) {
-    throw_unavailable("{}{}: {}; mount the server's volume, or create the bucket", kErrorPrefix, quote_text(prefix_),
-                      error.what());
+    throw MissingOutputBucketError(fmt::format("{}{}: {}; mount the server's volume, or create the bucket",
+                                               kErrorPrefix, quote_text(prefix_), error.what()));
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kUnavailable) throw;
     throw Error(error.get_kind(), fmt::format("{}{}: {}", kErrorPrefix, quote_text(prefix_), error.what()),

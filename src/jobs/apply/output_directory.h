@@ -130,6 +130,11 @@ class OutputDirectory {
   const ConfinedDirectory* confined_directory_ = nullptr;  // Set only during run_in_scope.
 };
 
+// The output's bucket was deleted, or its server has started without its volume. The kind is kUnavailable.
+struct MissingOutputBucketError : Error {
+  explicit MissingOutputBucketError(const std::string& message) : Error(ErrorKind::kUnavailable, message) {}
+};
+
 // Returns whether `error` is an I/O error of an OutputDirectory. Its message names the output.
 bool is_output_error(const Error& error);
 

@@ -89,6 +89,11 @@ Outcome resolve_outcome(Store& store, const InputStorage& storage, JobStore& job
     decision = commit.abort_output(
         {{"state", get_state_name(outcome.state)}, {"error", outcome.error}, {"cause", outcome.cause}},
         record.output_volume, requires_output);
+  } catch (const MissingOutputBucketError&) {
+    // Only the user knows that the bucket will not return.
+    if (outcome.state != OutcomeState::kCancelled) throw;
+    outcome.error += "; the output's bucket does not exist, and if it returns, it may have all parts and _SUCCESS";
+    return outcome;
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;
     return {.state = OutcomeState::kRefused, .error = error.what()};
