@@ -132,21 +132,22 @@ def test_commit_on_s3_after_the_acknowledgment_does_not_count(tmp_path, fault):
     has_committed = threading.Event()
     with serve_table(tmp_path, stale) as (proxy, files, deployment):
         worker = deployment.start_worker()
-        proxy.rate = 0 if fault == "outage" else 1e9
+        if fault == "outage":
+            proxy.rate = 0
+            response = worker.send_request("POST", "/v1/jobs", {"job": S3_JOB})
+            assert response.status == 503 and "is a table" in response.document["error"]
+            assert not any(deployment.store.glob("records/*"))
+        proxy.rate = 1e9
         # The job's record is stored after the submission's requests, and before those of the job.
         proxy.delay_request = lambda _: any(deployment.store.glob("records/*")) and has_committed.wait(60)
         job_path = worker.submit_job(S3_JOB)
         for path in sorted(current.rglob("*.*"), key=lambda path: path.suffix == ".json"):
             if not (stale / (name := path.relative_to(current))).exists():
                 pyarrow.fs.copy_files(path, f"{BUCKET}/loans/{name}", destination_filesystem=files)
-        proxy.rate = 1e9
         has_committed.set()
         status = worker.wait_for_outcome(job_path)
         assert json.loads(worker.run_job(S3_JOB))["row_count"] == 2400
-    if fault == "outage":
-        assert status["state"] == "refused" and "submit the job again" in status["error"]
-    else:
-        assert status["details"]["row_count"] == 1200
+    assert status["details"]["row_count"] == 1200
 
 
 def test_submission_does_not_wait_behind_the_paced_requests_of_other_jobs(tmp_path):

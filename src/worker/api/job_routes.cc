@@ -180,16 +180,12 @@ HttpResponse accept_submission(ApiContext& context, const HttpRequest& request, 
   record.submission_time_ms = get_unix_time_ms();
   record.release = get_release();
   record.pool_id = job_store.get_pool_id();
-  std::shared_ptr<void> table_probe;
-  const auto finish_response = [&](HttpResponse response) {
-    return table_probe ? create_early_response(std::move(response), table_probe) : response;
-  };
   if (JobStore::Submission submission{}; validate_unless_repeated(context, request, record, memory, submission)) {
     // The job's first use of the workers' listing, in check_peer_views, then needs no round trip.
     [[maybe_unused]] const auto worker_listing = std::async(std::launch::async | std::launch::deferred, [&] {
       if (!record.listing.empty()) context.services.worker_directory.list_workers({});
     });
-    table_probe = attach_table_commit(context, record);
+    attach_table_commit(context, record);
     const uint64_t checksum = compute_checksum(encode_job_record(record));
     const bool is_pinned = pin_table_snapshot(context, record, checksum);
     const auto start_job = [&] {
@@ -198,7 +194,7 @@ HttpResponse accept_submission(ApiContext& context, const HttpRequest& request, 
       context.engine.start_job(record.id, checksum, /*is_new=*/!is_pinned);
     };
     if (job_store.submit_job(record, start_job, std::move(submission))) {
-      return finish_response(create_json_response(describe_job(record, nullptr), 201));
+      return create_json_response(describe_job(record, nullptr), 201);
     }
   }
   // The client repeats a request when it got no response, so the first acceptor may have died before it made a plan.
@@ -207,7 +203,7 @@ HttpResponse accept_submission(ApiContext& context, const HttpRequest& request, 
   if (!job_store.has_outcome(*stored) && context.engine.load_members(*stored).empty()) {
     context.engine.start_job(record.id, stored->checksum, /*is_new=*/false);
   }
-  return finish_response(create_repetition_response(context, request, *stored));
+  return create_repetition_response(context, request, *stored);
 }
 
 // Handles a submission that exceeds this worker's memory, as `refusal` states.

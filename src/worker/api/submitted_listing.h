@@ -12,7 +12,7 @@
 
 namespace exactsplit {
 
-// A system call of this worker on the job's paths is blocked. The destructor of `blocked_call` waits for it.
+// A call of this worker on the job's paths is blocked. The destructor of `blocked_call` waits for it.
 struct BlockedInputError : Error {
   BlockedInputError(const Error& error, std::shared_ptr<void> call) : Error(error), blocked_call(std::move(call)) {}
 
@@ -28,10 +28,9 @@ void run_unless_blocked(ApiContext& context, const JobInput& input, std::functio
 // it sets record.listing_refusal, which becomes the job's outcome.
 void attach_listing(ApiContext& context, const HttpRequest& request, JobRecord& record);
 
-// Sets record.table_commit if the job reads the current state of a table on S3. If S3 does not say in time whether the
-// path is a table, the job is accepted without it, and refused if it is one. The result is then the unfinished request,
-// whose destructor blocks, and otherwise null.
-[[nodiscard]] std::shared_ptr<void> attach_table_commit(ApiContext& context, JobRecord& record);
+// Sets record.table_commit if the job reads the current state of a table on S3. Throws kUnavailable or
+// BlockedInputError during an outage of S3, after which the commit at the submission could not be found.
+void attach_table_commit(ApiContext& context, JobRecord& record);
 
 // Runs `attempt`, which builds an inventory for an HTTP request, with that request's memory and crash records.
 void run_inventory_attempts(ApiContext& context, const nlohmann::json& job_document, FileListMemory& memory,
