@@ -37,9 +37,11 @@ void Participant::check_blocker() {
   if (saver_.has_scheduled_error()) return;
   if (blocker.is_final) fail_job({ErrorKind::kRefused, state_.memory_survey.get_refusal()->message()});
   if (blocker.changed_rows.empty()) return;
-  fail_job({ErrorKind::kRefused,
-            fmt::format("cannot read {}: the only copy changed after it was pinned; run `exactsplit inventory` again",
-                        state_.options.describe_rows(blocker.changed_rows))});
+  fail_job(
+      {ErrorKind::kRefused,
+       fmt::format(
+           "cannot read {}: the only copy changed or was deleted after it was pinned; run `exactsplit inventory` again",
+           state_.options.describe_rows(blocker.changed_rows))});
 }
 
 void Participant::observe_reducer() {

@@ -64,7 +64,7 @@ def wait_for_detail(worker, job_path, paths):
 
 @pytest.mark.parametrize("worker_count", [1, 3])
 @pytest.mark.parametrize("change", ["delete_file", "replace_all_files", "delete_partition"])
-def test_job_waits_and_names_deleted_file_on_shared_path(deployment, tmp_path, change, worker_count):
+def test_job_names_deleted_file_on_shared_path(deployment, tmp_path, change, worker_count):
     job, paths = write_partitions(tmp_path / "input")
     worker, *_ = [deployment.start_worker(*FAST_TIMEOUTS) for _ in range(4)]
     job = pin_files(worker, job)
@@ -76,7 +76,11 @@ def test_job_waits_and_names_deleted_file_on_shared_path(deployment, tmp_path, c
         for path in paths:
             path.rename(path.with_stem(path.stem + "_new"))
     job_path = worker.submit_job(job, worker_count=worker_count)
-    wait_for_detail(worker, job_path, [path for path in paths if not path.exists()])
+    if change == "delete_file":  # Only then does another pinned file show that the volume is present.
+        status = worker.wait_for_outcome(job_path)
+        assert status["state"] == "refused" and str(paths[3]) in status["error"], status
+    else:
+        wait_for_detail(worker, job_path, [path for path in paths if not path.exists()])
 
 
 def start_limited_worker(deployment, memory_limit, launcher=()):
@@ -109,11 +113,11 @@ def test_job_waits_for_only_holder_with_too_little_memory(deployment, tmp_path):
 
 
 @pytest.mark.parametrize("memory_limit", ["512MiB", "128MiB"])
-def test_job_on_deleted_file_releases_memory_while_another_worker_restarts(deployment, memory_limit):
+def test_job_on_deleted_directory_releases_memory_while_another_worker_restarts(deployment, memory_limit):
     job, path = generate_wide_job(deployment)
     worker, _ = [deployment.start_worker(*FAST_TIMEOUTS) for _ in range(2)]
     job = pin_files(worker, job)
-    path.unlink()
+    shutil.rmtree(path.parent)
     job_path = worker.submit_job(job, worker_count=2)
     wait_until(lambda: worker.request_document(job_path)["state"] == "waiting")
     epoch = worker.request_document(job_path).get("progress", {}).get("epoch", 0)
@@ -144,7 +148,6 @@ def test_high_priority_job_on_absent_files_lets_other_job_run(deployment):
     worker.wait_for_result(job_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an admitted job finds that its input has returned")
 def test_job_regains_its_priority_when_its_holder_returns(deployment):
     deployment.memory_limit = "256MiB"  # The bin edges of two jobs do not fit.
     job = deployment.generate_job("--files", 2, row_count=5000, feature_count=1000)

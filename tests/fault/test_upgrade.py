@@ -193,13 +193,13 @@ def test_resumes_job_with_index_key_of_release_0_3_0(tmp_path):
         wait_until(lambda: not old_entry.exists())
 
 
-def test_job_on_deleted_file_is_suspended_after_20_failure_timeouts(tmp_path, other_program):
+def test_job_on_deleted_directory_is_suspended_after_20_failure_timeouts(tmp_path, other_program):
     with Deployment(tmp_path) as deployment:
         job = deployment.generate_job("--files", 2)
         worker = deployment.start_worker("--failure-timeout", "0.5s")
         digest = worker.request_document("/v1/inventories", {"job": job})["digest"]
         other_worker = deployment.start_worker("--failure-timeout", "0.5s", program=other_program)
-        max(Path(job["input"]["paths"][0]).glob("*.parquet")).unlink()
+        shutil.rmtree(job["input"]["paths"][0])
         start_time = time.monotonic()
         job_path = worker.submit_job(replace_input(job, inventory=digest), worker_count=1)
         epoch = worker.request_document(job_path + "?wait_ms=5000")["progress"]["epoch"]

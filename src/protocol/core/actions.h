@@ -64,6 +64,7 @@ struct Admission {
   RangeSet retryable_rows;  // It has failed to read them, so it gets them only if no other worker is found.
   RangeSet changed_rows;    // It held their only copy, which has changed.
   wire::BlockSummary blocks;
+  bool is_granted = true;  // Otherwise the worker has no memory for the job, and only readable_rows is set.
 };
 
 struct StoreSnapshot {

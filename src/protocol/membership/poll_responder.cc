@@ -5,7 +5,9 @@ namespace exactsplit {
 void PollResponder::handle_poll(const WorkerIdentity& proposer, const wire::Poll& poll) {
   last_poll_time_ = state_.now;
   if (!state_.memory_refusal) state_.memory_refusal = state_.options.find_memory_refusal(poll.job());
-  if (state_.memory_refusal || poll.is_memory_survey()) {
+  // The proposer must learn whether only workers that are too small hold some local:// files.
+  const bool reports_rows = poll.job().has_local_input() && !state_.is_member();
+  if ((state_.memory_refusal && !reports_rows) || poll.is_memory_survey()) {
     wire::Message message;
     wire::PollReply& reply = *message.mutable_poll_reply();
     reply.set_poll_id(poll.poll_id());
@@ -28,8 +30,11 @@ void PollResponder::handle_cancellation() {
 }
 
 void PollResponder::send_replies(const std::optional<Admission>& admission, wire::PollReply reply) {
-  if (state_.is_draining || !admission) {
+  if (state_.is_draining || state_.memory_refusal || !admission || !admission->is_granted) {
     reply.set_status(state_.is_draining ? wire::PollReply::DRAINING : wire::PollReply::BUSY);
+    if (state_.memory_refusal) *reply.mutable_memory_refusal() = *state_.memory_refusal;
+    if (admission && !state_.is_draining && !state_.is_faulty)
+      *reply.mutable_readable_rows() = encode_range_set(admission->readable_rows);
   } else if (state_.is_faulty) {
     reply.set_is_faulty(true);
     *reply.mutable_capacity() = admission->capacity;

@@ -23,6 +23,15 @@ bool record_input_outage(ParticipantState& state, bool is_suspension_requested) 
   return state.now - outage->start_time > (is_early ? state.get_timeouts().failure : timeout);
 }
 
+// Returns the rows that the replies of the workers with is_selected(incarnation) offer.
+RangeSet collect_readable_rows(const WorkerPoll& poll, const auto& is_selected) {
+  RangeSet rows;
+  for (const auto& [incarnation, candidate] : poll.get_replies()) {
+    if (is_selected(incarnation)) rows.insert(decode_range_set(candidate.reply.readable_rows()));
+  }
+  return rows;
+}
+
 }  // namespace
 
 void Proposer::schedule_proposal(Seconds delay, ProposalPurpose purpose) {
@@ -181,6 +190,7 @@ void Proposer::decide_attempt(const Polling& polling) {
   }
   if (polling.is_memory_survey) return fail_attempt(memory_shortage_.record_failure(snapshot_, /*is_survey=*/true));
 
+  restore_rank(poll);
   selector_.record_poll(snapshot_, poll);
   PollSummary summary = summarize_poll(state_, snapshot_, poll, proposal_.failure_count);
   summary.request.adds_workers = polling.adds_workers;
@@ -205,6 +215,34 @@ void Proposer::decide_attempt(const Polling& polling) {
   if (request.candidates.empty() && request.optional_candidates.empty() && !request.small_workers.empty())
     return fail_attempt(memory_shortage_.record_failure(snapshot_, /*is_survey=*/false));
   propose_plan(poll, summary);
+}
+
+// Files that were present all along show nothing: the job may have been demoted for failed reads, or for its output.
+void Proposer::restore_rank(const WorkerPoll& poll) {
+  wire::JobSummary& job = snapshot_.job;
+  if (state_.is_member() || !job.has_local_input() || !is_demoted(job)) return;
+  const auto is_large_enough = [this](Incarnation worker) { return !state_.memory_survey.is_too_small(worker); };
+  const bool lacks_rows = collect_readable_rows(poll, is_large_enough).size() < job.row_count();
+  if (std::exchange(proposal_.has_lacked_rows, lacks_rows) && !lacks_rows)
+    change_rank(job, job.priority(), /*round=*/0);
+}
+
+bool Proposer::record_small_holders(const WorkerPoll& poll, const RangeSet& rows) {
+  const auto is_too_small = [this](Incarnation worker) { return state_.memory_survey.is_too_small(worker); };
+  RangeSet held_rows = collect_readable_rows(poll, is_too_small);
+  // A member declines without reporting its rows.
+  for (const auto& [incarnation, candidate] : poll.get_replies()) {
+    const std::optional<Slot> slot = state_.is_member() ? state_.plan->find_slot(incarnation) : std::nullopt;
+    if (!slot || !is_too_small(incarnation)) continue;
+    for (const RowRange range : state_.plan->list_rows(*slot)) held_rows.insert(range);
+  }
+  std::optional<Seconds>& start_time = proposal_.small_holder_time;
+  if (rows.empty() || !rows.compute_difference(held_rows).empty()) {
+    start_time.reset();
+    return false;
+  }
+  if (!start_time) start_time = state_.store_uptime;
+  return state_.store_uptime - *start_time >= state_.get_timeouts().get_stall_timeout();
 }
 
 bool Proposer::check_majority(const WorkerPoll& poll) {
@@ -248,14 +286,17 @@ void Proposer::handle_unreachable_rows(const WorkerPoll& poll, const PollSummary
   }
   // The members forget which rows they have failed to read, so the search for another reader must be complete.
   const bool has_polled_all_workers = snapshot_.job.has_local_input() || selector_.is_exhausted(snapshot_);
-  // The participant refuses a job with changed rows.
+  const bool is_final = snapshot_.job.has_local_input() && record_small_holders(poll, rows);
+  // The participant refuses a job with changed rows. After a suspension, small holders would accept the job again.
   if (is_required() && state_.is_member() && has_polled_all_workers && changed_rows.empty() &&
-      record_input_outage(state_, summary.is_suspension_requested)) {
+      !proposal_.small_holder_time && record_input_outage(state_, summary.is_suspension_requested)) {
     return suspend_job();
   }
+  proposal_.has_lacked_rows = !state_.is_member();
   fail_attempt({.kind = PlanBlocker::Kind::kRowsUnreachable,
                 .unreachable_rows = rows,
                 .changed_rows = has_polled_all_workers ? changed_rows : RangeSet(),
+                .is_final = is_final,
                 .was_admitted = summary.has_ready_worker});
 }
 

@@ -101,6 +101,9 @@ class Proposer {
     MajorityRule majority_rule;
     std::optional<Takeover> takeover;
     bool has_busy_replacement = false;
+    bool has_lacked_rows = false;  // A poll since the job's last change of rank has found no holder of some rows.
+    // The store uptime since which only workers that are too small have had the unreachable rows.
+    std::optional<Seconds> small_holder_time;
   };
 
   // A stalled member that a poll has found. The next poll tells the others.
@@ -123,6 +126,10 @@ class Proposer {
   void finish_poll(Polling polling);
   // Leaves the phase Polling.
   void decide_attempt(const Polling& polling);
+  // Gives a demoted job its priority again if `poll` shows that the holders of its local:// files have returned.
+  void restore_rank(const WorkerPoll& poll);
+  // Returns whether, for the stall timeout, each of the unreachable `rows` has been on a worker that is too small.
+  bool record_small_holders(const WorkerPoll& poll, const RangeSet& rows);
   bool check_majority(const WorkerPoll& poll);
   void propose_plan(const WorkerPoll& poll, const PollSummary& summary);
   void handle_unreachable_rows(const WorkerPoll& poll, const PollSummary& summary, const RangeSet& rows);

@@ -15,14 +15,6 @@ int get_rank_level(const wire::JobSummary& job) {
   return get_priority_level(static_cast<JobPriority>(job.rank().priority()));
 }
 
-// The later time makes the new rank supersede the previous one on all workers.
-void change_rank(wire::JobSummary& job, uint32_t priority, uint64_t round) {
-  wire::QueueRank& rank = *job.mutable_rank();
-  rank.set_priority(priority);
-  rank.set_round(round);
-  rank.set_time_ms(rank.time_ms() + 1);
-}
-
 }  // namespace
 
 // The memory of a set of jobs.

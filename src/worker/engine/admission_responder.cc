@@ -30,6 +30,18 @@ std::optional<Error> find_version_error(const Dataset& dataset, const RangeSet& 
   return std::nullopt;
 }
 
+// Answers a poll that this worker does not admit with the rows that it can read.
+void report_local_rows(const HostContext& context) {
+  context.call_store(
+      [digest = context.polled_job.inventory_digest()](JobLoader& loader) -> Reply {
+        return
+            [rows = loader.get_dataset_loader().load_dataset(digest)->find_readable_rows()](Participant& participant) {
+              participant.handle_admission(Admission{.readable_rows = rows, .is_granted = false});
+            };
+      },
+      [&context](const Error&) { context.participant.handle_admission(std::nullopt); });
+}
+
 }  // namespace
 
 AdmissionResponder::AdmissionResponder(HostContext& context, AdmissionQueue& queue, JobErrorHandler& error_handler)
@@ -46,6 +58,7 @@ AdmissionResponder::~AdmissionResponder() {
 void AdmissionResponder::request_admission(const RequestAdmission& request) {
   const wire::JobSummary& job = context_.polled_job = request.job;
   if (job.restart_epoch() != 0) context_.loader->get_dataset_loader().require_fresh_input();
+  if (context_.get_state().memory_refusal) return report_local_rows(context_);
   ticket_.request_admission(job, request.mode, context_.count_workers());
 }
 
@@ -56,6 +69,8 @@ void AdmissionResponder::answer_decided_poll() {
 }
 
 void AdmissionResponder::answer_poll() {
+  if (!ticket_.get_capacity() && context_.polled_job.has_local_input() && is_demoted(context_.polled_job))
+    return report_local_rows(context_);
   const BlockStore& block_store = context_.resources.block_store;
   const bool places_blocks =
       !context_.polled_job.column_groups().empty() && compute_useful_worker_count(context_.polled_job) > 1;
@@ -99,9 +114,10 @@ void AdmissionResponder::answer_poll() {
       [=, this, &block_store, job = context_.polled_job,
        assigned_rows = error_handler_.get_policy().get_assigned_rows()](JobLoader& loader) -> Reply {
         const std::shared_ptr<const Dataset> dataset = loader.get_dataset_loader().load_dataset(job.inventory_digest());
-        const RangeSet rows = dataset->find_readable_rows().compute_difference(
-            find_absent_rows(dataset->get_storage(), dataset->get_inventory(), suspect_rows));
-        const RangeSet changed_rows = dataset->find_changed_rows(all_rows.compute_difference(rows));
+        const RangeSet absent_rows = find_absent_rows(dataset->get_storage(), dataset->get_inventory(), suspect_rows);
+        const RangeSet rows = dataset->find_readable_rows().compute_difference(absent_rows);
+        RangeSet changed_rows = dataset->find_changed_rows(all_rows.compute_difference(rows));
+        changed_rows.insert(find_deleted_rows(dataset->get_inventory(), absent_rows));
         const Reply reply =
             create_reply(rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows, changed_rows,
                          summarize_blocks(list_stored_stripes(block_store, *dataset, job, block_rows),
@@ -119,8 +135,8 @@ void AdmissionResponder::answer_poll() {
 }
 
 void AdmissionResponder::set_rank(StoreSnapshot& snapshot, const JobRecord& record) {
-  // A job without input must not take turns ahead of others, or suspend them. It regains its priority once it has run
-  // for the promotion duration.
+  // A job without input must not take turns ahead of others, or suspend them. It regains its priority once its local://
+  // files return, or it has run for the promotion duration.
   if (context_.participant.get_proposer().get_blocker().was_admitted && !context_.get_state().is_member())
     requeue_time_ms_ = get_unix_time_ms();
   const PlanPointer& plan = snapshot.latest_plan;
