@@ -10,15 +10,18 @@ import socket
 import time
 from collections import deque
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from .credentials import Credentials
 from .errors import ExactsplitError, RefusedError, UnavailableError
 
-# All times are seconds. The response timeout doubles when it expires, so that a slow store gets enough time.
+# All times are seconds. The response timeout doubles unless the worker is paused, so a slow store gets enough time.
 INITIAL_RESPONSE_TIMEOUT = 3.0
 MAX_RESPONSE_TIMEOUT = 60.0
 FIRST_CONTACT_TIMEOUT = 5.0
+PROBE_TIMEOUT = 1.0
+MAX_PROBE_COUNT = 16
 RETRY_DELAY = 0.25
 RETRYABLE_STATUSES = {429, 502, 503, 504}
 ADDRESS_PATTERN = re.compile(r"(?:\[([^\]\s]+)\]|([^\[\]:/\s]+)):([0-9]{1,5})")
@@ -79,6 +82,7 @@ class Transport:
         """Sends GET, or POST with `body` as bytes or JSON. Raises UnavailableError after the timeout."""
         start_time = time.monotonic()
         response_timeout = INITIAL_RESPONSE_TIMEOUT
+        has_timed_out = False
         while True:
             for _ in range(len(self._addresses)):
                 remaining_time = max(start_time + self._timeout - time.monotonic(), INITIAL_RESPONSE_TIMEOUT)
@@ -87,11 +91,13 @@ class Transport:
                 except (OSError, http.client.HTTPException, UnavailableError) as error:
                     failure = UnavailableError(self._describe_failure(error))
                     if isinstance(error, TimeoutError):
-                        response_timeout = min(2 * response_timeout, MAX_RESPONSE_TIMEOUT)
+                        has_timed_out = True
+                        if not self._skip_paused_workers():
+                            response_timeout = min(2 * response_timeout, MAX_RESPONSE_TIMEOUT)
                 self._addresses.rotate(-1)
                 if time.monotonic() - start_time >= self._timeout:
                     raise failure
-            may_recover = self._has_reached_worker or response_timeout > INITIAL_RESPONSE_TIMEOUT
+            may_recover = self._has_reached_worker or has_timed_out
             if not may_recover and 2 * len(self._unauthorized_addresses) > len(self._addresses):
                 raise RefusedError("cannot authenticate: most addresses expect other credentials")
             if not may_recover and time.monotonic() - start_time >= FIRST_CONTACT_TIMEOUT:
@@ -118,19 +124,41 @@ class Transport:
             if os.path.isdir(entry["path"]) and _is_host_of_this_machine(entry["host"])
         }
 
+    def _skip_paused_workers(self) -> bool:
+        """Makes a worker that answers a probe the next one. Returns whether one does, and the current one does not."""
+        if len(self._addresses) <= 2:  # A probe cannot change which one is next.
+            return False
+        with ThreadPoolExecutor(MAX_PROBE_COUNT) as executor:
+            is_current_alive, *answers = executor.map(self._probe_worker, list(self._addresses)[:MAX_PROBE_COUNT])
+        if not any(answers):
+            return False
+        self._addresses.rotate(-answers.index(True))
+        return not is_current_alive
+
+    def _probe_worker(self, address: tuple[str, int]) -> bool:
+        try:
+            with contextlib.closing(self._create_connection(address, PROBE_TIMEOUT)) as connection:
+                connection.request("GET", "/v1/workers/self", None, self._create_headers())
+                connection.getresponse().read()
+        except (OSError, http.client.HTTPException):
+            return False
+        return True
+
+    def _create_headers(self) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self._credentials.token}", "Content-Type": "application/json"}
+
     def _describe_failure(self, error: Exception) -> str:
         message = "the cluster is unavailable: {}:{}: {}".format(*self._addresses[0], error)
         addresses = ", ".join(f"{host}:{port}" for host, port in sorted(self._unauthorized_addresses))
         return f"{message}; other credentials are expected at {addresses}" if addresses else message
 
     def _send_request(self, path: str, body: Any, timeout: float) -> bytes:
-        headers = {"Authorization": f"Bearer {self._credentials.token}", "Content-Type": "application/json"}
         method = "GET" if body is None else "POST"
         if body is not None and self._addresses[0] not in self._verified_addresses:
             path += f"{'&' if '?' in path else '?'}store_copy={self._store_copy}"
         content = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
-        with contextlib.closing(self._create_connection(timeout)) as connection:
-            connection.request(method, path, content, headers)
+        with contextlib.closing(self._create_connection(self._addresses[0], timeout)) as connection:
+            connection.request(method, path, content, self._create_headers())
             response = connection.getresponse()
             # http.client takes the end of the stream for the end of the header, and then of the body.
             if response.length is None and not response.chunked:
@@ -149,8 +177,8 @@ class Transport:
                     raise UnavailableError(f"it lacks job {match[1]}, so its store may be another copy or was restored")
             return _check_response(response.status, response.read())
 
-    def _create_connection(self, timeout: float) -> http.client.HTTPConnection:
-        host, port = self._addresses[0]
+    def _create_connection(self, address: tuple[str, int], timeout: float) -> http.client.HTTPConnection:
+        host, port = address
         if _is_loopback_literal(host):
             return http.client.HTTPConnection(host, port, timeout=timeout)
         return http.client.HTTPSConnection(host, port, timeout=timeout, context=self._credentials.tls_context)

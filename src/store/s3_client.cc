@@ -228,6 +228,16 @@ uint64_t compute_page_checksum(const s3::ListObjectsV2Result& page) {
   return checksum;
 }
 
+constexpr std::chrono::seconds kInputThrottlingRetention{60};
+std::atomic<std::chrono::steady_clock::time_point> input_throttling_end_time;
+
+// Returns the short backoffs that one successful store request allows. They must not starve throttled input, which may
+// share the server's limit. Otherwise they suffice for a server that rejects 9 of 10 requests at any rate.
+int count_store_retry_tokens() {
+  constexpr int kFastRetriesPerStoreSuccess = 10;
+  return std::chrono::steady_clock::now() < input_throttling_end_time.load() ? 1 : kFastRetriesPerStoreSuccess;
+}
+
 // The store may retry sooner while the input's requests succeed, because those may use the server's whole rate.
 std::shared_ptr<RetryBudget> get_process_retry_budget() {
   static const auto* const budget = new std::shared_ptr(std::make_shared<RetryBudget>());
@@ -257,7 +267,7 @@ class S3Client::Implementation {
       auto outcome = send_queued_attempt(client, send_attempt);
       if (outcome.IsSuccess()) {
         pacer.record_success();
-        options_.retry_budget->add_tokens(options_.is_paced ? kFastRetriesPerPacedSuccess : 1);
+        options_.retry_budget->add_tokens(options_.is_paced ? kFastRetriesPerPacedSuccess : count_store_retry_tokens());
         ReadingScope::record_operation();
         return outcome;
       }
@@ -266,6 +276,7 @@ class S3Client::Implementation {
       if (is_denial(error)) credentials_->record_denial();
       if (options_.is_paced && is_throttling(error)) {
         pacer.record_throttling();
+        input_throttling_end_time = std::chrono::steady_clock::now() + kInputThrottlingRetention;
         throttling_end_time_ = limit_end_time_ = std::chrono::steady_clock::now() + kThrottlingDuration;
         deadline = std::max(deadline, pacer.get_last_success_time() + options_.timeout);
       } else if (is_throttling(error)) {

@@ -1,4 +1,4 @@
-"""Known bugs: a job that can never succeed stays unfinished."""
+"""A job that can never succeed is refused, or can be ended."""
 
 import json
 import os
@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from deployment import FINAL_STATES, Deployment, replace_input
+from deployment import Deployment, replace_input
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET
 from support.program import PROGRAM, start_command
@@ -24,7 +24,6 @@ def assert_job_is_refused(worker, job_path):
     return status["error"]
 
 
-@pytest.mark.xfail(strict=False, reason="a missing bucket counts as an outage, and the commit precedes every outcome")
 def test_committed_job_can_be_cancelled_after_deletion_of_its_bucket(tmp_path, file_faults):
     with run_fault_proxy(tmp_path) as proxy, Deployment(tmp_path, variables=proxy.variables) as deployment:
         scenario = ApplyScenario(deployment, file_faults)
@@ -32,23 +31,25 @@ def test_committed_job_can_be_cancelled_after_deletion_of_its_bucket(tmp_path, f
         scenario.kill_writer()
         shutil.rmtree(tmp_path / "minio/data" / BUCKET)
         response = scenario.start_worker().send_request("POST", job_path + "/cancel", {})
-        assert response.document.get("state") in FINAL_STATES, response
+        assert response.document.get("state") == "cancelled", response
+        assert "bucket does not exist" in response.document["error"]
 
 
-@pytest.mark.xfail(strict=True, reason="a corrupt commit counts as an outage of the store")
-def test_job_with_corrupt_commit_succeeds_from_its_complete_output(tmp_path, file_faults):
+@pytest.mark.parametrize(("last_path", "state"), [("*/output/_SUCCESS", "succeeded"), ("*/commit", "refused")])
+def test_job_with_corrupt_commit_ends_as_its_output_shows(tmp_path, file_faults, last_path, state):
     with Deployment(tmp_path) as deployment:
         scenario = ApplyScenario(deployment, file_faults)
-        job_path = scenario.submit_and_stop("stop_after_link", "*/output/_SUCCESS")
+        job_path = scenario.submit_and_stop("stop_after_link", last_path)
         scenario.kill_writer()
         (path,) = deployment.store.glob("jobs/*/*/commit")
         path.write_bytes(path.read_bytes().replace(b"commit", b"comlit"))
         worker = deployment.start_worker(*FAST_TIMEOUTS)
-        scenario.assert_state(worker.request_document(f"{job_path}?wait_ms={END_TIMEOUT_MS}"), "succeeded")
+        status = worker.request_document(f"{job_path}?wait_ms={END_TIMEOUT_MS}")
+        scenario.assert_state(status, state)
+        assert state == "succeeded" or "is corrupt" in status["error"]
 
 
-@pytest.mark.xfail(strict=True, reason="no later worker joins the pool of temporary workers")
-def test_result_ends_job_whose_temporary_worker_was_killed_with_its_command(tmp_path, file_faults):
+def test_result_resumes_job_whose_temporary_worker_was_killed_with_its_command(tmp_path, file_faults):
     with Deployment(tmp_path) as deployment:
         (job_path := tmp_path / "job.json").write_text(json.dumps(deployment.generate_job()))
         options = ["--store", deployment.store]
@@ -62,8 +63,9 @@ def test_result_ends_job_whose_temporary_worker_was_killed_with_its_command(tmp_
         client.kill()
         job_id = next(deployment.store.glob("jobs/*/plans")).parent.name
         process = start_command("result", job_id, *options, "--timeout", "20s", env=deployment.environment)
-        _, error = process.communicate()
-        assert process.returncode != 3, error
+        policy, error = process.communicate()
+        assert process.returncode == 0, error
+        assert json.loads(policy)["row_count"] == 6000
 
 
 @pytest.mark.xfail(strict=True, reason="every error of the output counts as a failed read of the input")
@@ -80,7 +82,6 @@ def test_preparation_with_invalid_output_is_refused(tmp_path, output):
         assert process.returncode == 2 and output in error, error
 
 
-@pytest.mark.xfail(strict=True, reason="a deleted file is taken for one that may return")
 def test_job_on_deleted_shared_file_is_refused(tmp_path):
     with Deployment(tmp_path) as deployment:
         worker = deployment.start_worker(*FAST_TIMEOUTS)
@@ -90,7 +91,6 @@ def test_job_on_deleted_shared_file_is_refused(tmp_path):
         assert path.name in assert_job_is_refused(worker, worker.submit_job(job))
 
 
-@pytest.mark.xfail(strict=True, reason="a worker without the files counts as one that can hold the job")
 def test_job_that_exceeds_memory_of_its_only_holder_is_refused(tmp_path):
     with Deployment(tmp_path) as deployment:
         job = deployment.generate_job(row_count=20_000, feature_count=300)
@@ -99,3 +99,18 @@ def test_job_that_exceeds_memory_of_its_only_holder_is_refused(tmp_path):
         deployment.start_worker("--data-directory", job["input"]["paths"][0], *FAST_TIMEOUTS)
         job = pin_files(worker, replace_input(job, paths=["local://"]))
         assert "--memory-limit" in assert_job_is_refused(worker, worker.submit_job(job))
+
+
+def test_job_waits_for_absent_large_holder_beside_small_worker(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job(row_count=20_000, feature_count=300)
+        holder_options = ("--data-directory", job["input"]["paths"][0], *FAST_TIMEOUTS)
+        worker, holder = deployment.start_worker(*FAST_TIMEOUTS), deployment.start_worker(*holder_options)
+        job = pin_files(worker, replace_input(job, paths=["local://"]))
+        holder.stop_process()
+        with deployment.start_checked_worker(64, *FAST_TIMEOUTS):
+            job_path = worker.submit_job(job)
+            assert worker.request_document(f"{job_path}?wait_ms={END_TIMEOUT_MS}")["state"] == "waiting"
+        deployment.memory_limit = "1GiB"
+        deployment.start_worker(*holder_options)
+        worker.wait_for_result(job_path)

@@ -1,11 +1,13 @@
-"""Known bugs: paused workers and a faulty store cause longer delays than docs/guarantees.md and docs/api.md allow."""
+"""Paused workers and a faulty store cause no longer delays than docs/guarantees.md and docs/api.md allow."""
 
 import contextlib
+import os
 import random
 import signal
 import threading
 import time
 
+import exactsplit
 import pytest
 from deployment import Deployment
 from s3_fault_proxy import FaultHandler, run_fault_proxy
@@ -31,19 +33,20 @@ def start_member_and_observer(deployment, *options):
     return member, observer, job_path
 
 
-@pytest.mark.xfail(strict=False, reason="each member is asked for a failure timeout, whatever the request's deadline")
 @pytest.mark.parametrize("query", ["wait_ms=500", "allow_unconfirmed=1"])
 def test_status_neither_waits_for_paused_member_nor_blames_store(tmp_path, query):
     with Deployment(tmp_path) as deployment:
         member, observer, job_path = start_member_and_observer(deployment, "--failure-timeout", "10s")
         observer.wait_for_worker_count(job_path, 1)
         member.process.send_signal(signal.SIGSTOP)
+        os.waitpid(member.process.pid, os.WUNTRACED)
         start_time = time.monotonic()
-        assert "store_error" not in observer.request_document(f"{job_path}?{query}")
+        status = observer.request_document(f"{job_path}?{query}")
+        assert "store_error" not in status
+        assert f"worker {member.address} does not answer" in status["progress"]["detail"]
         assert time.monotonic() - start_time < 8  # The promise is 2 s, and the remainder is for a loaded machine.
 
 
-@pytest.mark.xfail(strict=False, reason="one slow renewal makes the next lease last for 48 s")
 def test_job_of_paused_member_resumes_within_bound_after_stall_of_store(tmp_path):
     with run_s3_deployment(tmp_path) as (deployment, proxy):
         member, observer, job_path = start_member_and_observer(deployment, "--failure-timeout", "1s")
@@ -56,7 +59,6 @@ def test_job_of_paused_member_resumes_within_bound_after_stall_of_store(tmp_path
         wait_until(lambda: "begins with" in observer.log_path.read_text(), timeout=compute_recovery_bound(2))
 
 
-@pytest.mark.xfail(strict=False, reason="the retry budget stays empty, so the backoffs grow")
 def test_small_job_ends_while_store_rejects_most_requests(tmp_path):
     rejected_fraction, generator = 0.8, random.Random(0)
 
@@ -74,10 +76,15 @@ def test_small_job_ends_while_store_rejects_most_requests(tmp_path):
         run_command("run", tmp_path / "loans6000/job.json", *options, env=deployment.environment, timeout=20)
 
 
-@pytest.mark.xfail(strict=False, reason="the addresses are tried in turn, and three paused ones take 21 s")
-def test_client_reaches_healthy_worker_after_paused_ones(tmp_path):
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_client_reaches_healthy_worker_after_paused_ones(tmp_path, client):
     with Deployment(tmp_path) as deployment:
         workers = [deployment.start_worker() for _ in range(4)]
         for worker in workers[:3]:
             worker.process.send_signal(signal.SIGSTOP)
-        deployment.read_output("list", "--cluster", ",".join(worker.address for worker in workers), "--timeout", "15s")
+        addresses = ",".join(worker.address for worker in workers)
+        if client == "command":
+            deployment.read_output("list", "--cluster", addresses, "--timeout", "15s")
+        else:
+            python_client = exactsplit.Client(addresses, credentials=deployment.credentials_path, timeout=15)
+            assert workers[3].address in python_client.discover_workers()

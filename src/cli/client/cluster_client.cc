@@ -19,7 +19,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
-// Doubles each time it expires, so a paused worker costs little and a slow store still gets enough time.
+// Doubles when it expires for a worker that is not paused, so that a slow store gets enough time.
 constexpr milliseconds kInitialResponseTimeout{3000};
 constexpr milliseconds kMaxResponseTimeout{60000};
 constexpr milliseconds kFirstContactTimeout{5000};
@@ -51,6 +51,30 @@ std::string fetch_data_directory(const std::string& address, const Credentials& 
   } catch (const std::exception&) {
     return "";
   }
+}
+
+// Returns whether each of the first few `addresses`, counted cyclically from `first_index`, answers a request that
+// needs no store.
+std::vector<bool> probe_workers(const std::vector<std::string>& addresses, size_t first_index,
+                                const Credentials& credentials) {
+  constexpr size_t kMaxProbeCount = 16;
+  std::vector<std::future<void>> probes;
+  for (size_t offset = 0; offset < std::min(addresses.size(), kMaxProbeCount); ++offset) {
+    probes.push_back(std::async(std::launch::async | std::launch::deferred, [&, offset] {
+      HttpClient(addresses[(first_index + offset) % addresses.size()], credentials, {.connect_timeout = kProbeInterval})
+          .send_request({.path = "/v1/workers/self"}, kProbeInterval);
+    }));
+  }
+  std::vector<bool> answers;
+  for (std::future<void>& probe : probes) {
+    try {
+      probe.get();
+      answers.push_back(true);
+    } catch (const Error&) {
+      answers.push_back(false);
+    }
+  }
+  return answers;
 }
 
 }  // namespace
@@ -181,7 +205,9 @@ HttpResponse ClusterClient::send_to_current_worker(const HttpRequest& request, m
 Bytes ClusterClient::send_request(const HttpRequest& request, milliseconds processing_time) {
   const Clock::time_point start_time = Clock::now();
   milliseconds response_timeout = kInitialResponseTimeout;
+  bool has_timed_out = false;
   for (size_t attempt_count = 1;; ++attempt_count) {
+    bool is_timeout = false;
     const Clock::time_point attempt_time = Clock::now();
     const milliseconds remaining_time = timeout_ - std::chrono::floor<milliseconds>(attempt_time - start_time);
     try {
@@ -193,9 +219,9 @@ Bytes ClusterClient::send_request(const HttpRequest& request, milliseconds proce
           .body;
     } catch (const Error& error) {
       if (error.get_kind() != ErrorKind::kUnavailable) throw;
-      if (Clock::now() - attempt_time >= response_timeout)
-        response_timeout = std::min(2 * response_timeout, kMaxResponseTimeout);
-      const bool may_recover = has_reached_worker_ || response_timeout > kInitialResponseTimeout;
+      is_timeout = Clock::now() - attempt_time >= response_timeout;
+      has_timed_out |= is_timeout;
+      const bool may_recover = has_reached_worker_ || has_timed_out;
       if (!may_recover && attempt_count >= addresses_.size() && 2 * unauthorized_addresses_.size() > addresses_.size())
         throw_refused("cannot authenticate at {}: they expect other credentials",
                       fmt::join(unauthorized_addresses_, ", "));
@@ -207,6 +233,15 @@ Bytes ClusterClient::send_request(const HttpRequest& request, milliseconds proce
                                                           : fmt::format("; other credentials are expected at {}",
                                                                         fmt::join(unauthorized_addresses_, ", ")));
       }
+    }
+    if (is_timeout) {
+      // With two addresses, a probe cannot change which one is next.
+      const std::vector<bool> answers =
+          addresses_.size() > 2 ? probe_workers(addresses_, failure_count_, credentials_) : std::vector<bool>{true};
+      const auto next = std::find(answers.begin() + 1, answers.end(), true);
+      if (answers.front() || next == answers.end())
+        response_timeout = std::min(2 * response_timeout, kMaxResponseTimeout);
+      if (next != answers.end()) failure_count_ += next - answers.begin() - 1;
     }
     switch_worker();
     if (attempt_count % addresses_.size() == 0) {

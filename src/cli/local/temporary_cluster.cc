@@ -9,6 +9,7 @@
 
 #include "cli/local/worker_resources.h"
 #include "common/hash.h"
+#include "worker/job_store/store_check.h"
 
 namespace exactsplit {
 namespace {
@@ -20,7 +21,7 @@ constexpr std::chrono::seconds kStopGracePeriod{5};
 
 TemporaryCluster::TemporaryCluster(const WorkerArguments& arguments, uint32_t worker_count)
     : arguments_(add_resource_shares(arguments, worker_count)), worker_count_(worker_count) {
-  arguments_.insert({{"--pool", "run-" + encode_hex(generate_random_bytes(8))},
+  arguments_.insert({{"--pool", kTemporaryPoolPrefix + encode_hex(generate_random_bytes(kTemporaryPoolDigitCount / 2))},
                      {"--parent-pid", std::to_string(getpid())},
                      {"--log-level", "error"}});
 }

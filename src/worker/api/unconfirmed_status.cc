@@ -37,12 +37,12 @@ nlohmann::json find_status(ApiContext& context, const std::string& job_id) {
   if (!status.is_null() || !is_job_id(job_id)) return status;
   const std::vector<WorkerIdentity> peers = context.services.worker_directory.list_known_peers();
   const Clock::time_point deadline = Clock::now() + kPeerSearchTimeout;
+  const PeerClient peer_client = context.peer_client.limit_timeout(kPeerSearchTimeout);
   std::mutex mutex;
   IoTaskRunner().run_parallel(peers.size(), [&](size_t index) {
     if (const std::scoped_lock lock(mutex); !status.is_null() || Clock::now() > deadline) return;
     try {
-      auto reply =
-          nlohmann::json::parse(context.peer_client.send_request(peers[index], {.path = kRoutePrefix + job_id}));
+      auto reply = nlohmann::json::parse(peer_client.send_request(peers[index], {.path = kRoutePrefix + job_id}));
       if (const std::scoped_lock lock(mutex); status.is_null()) status = std::move(reply);
     } catch (const std::exception& error) {
       log_debug(job_id, "cannot get the status from worker={}: {}", peers[index].api_address, error.what());

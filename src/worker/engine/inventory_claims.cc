@@ -2,13 +2,12 @@
 
 #include <algorithm>
 #include <charconv>
-#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "worker/engine/recovery_store.h"
+#include "worker/engine/remote_progress.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
-#include "worker/relay/peer_client.h"
 #include "worker/runtime/log.h"
 
 namespace exactsplit {
@@ -31,20 +30,21 @@ uint64_t parse_number_or_zero(std::string_view text) {
   return number;
 }
 
-// Returns null if `holder` is unreachable, or does not plan the job.
-nlohmann::json fetch_holder_progress(const EngineServices& services, const std::string& job_id, Incarnation holder) {
+// Returns nothing if `holder` is unreachable, or does not plan the job.
+std::optional<JobProgress> fetch_holder_progress(const EngineServices& services, const std::string& job_id,
+                                                 Incarnation holder) {
   for (const std::chrono::milliseconds max_age : {std::chrono::seconds(60), std::chrono::seconds(0)}) {
     const std::vector<WorkerIdentity> workers = services.worker_directory.list_workers(max_age);
     const auto worker = std::ranges::find(workers, holder, &WorkerIdentity::incarnation);
     if (worker == workers.end()) continue;
     try {
-      return nlohmann::json::parse(services.peer_client.send_request(*worker, {.path = kProgressRoutePrefix + job_id}));
+      return fetch_job_progress(services.peer_client, *worker, job_id);
     } catch (const Error& error) {
       log_debug(job_id, "cannot get the inventory's progress from worker={}: {}", worker->api_address, error.what());
       break;
     }
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -72,11 +72,12 @@ bool InventoryClaims::try_store_claim(const JobRecord& record, uint64_t index) c
   return true;
 }
 
-bool InventoryClaims::is_advancing(const std::string& job_id, const Claim& claim, const nlohmann::json& progress) {
-  if (progress.is_null() || progress.at("phase") != "inventory") return false;
-  const auto activity_count = progress.at("activity_count").get<uint64_t>();
+bool InventoryClaims::is_advancing(const std::string& job_id, const Claim& claim,
+                                   const std::optional<JobProgress>& progress) {
+  if (!progress || progress->phase != "inventory") return false;
+  const uint64_t activity_count = progress->activity_count;
   // Without an attempt, the holder is about to begin one, or else it has failed or waits for memory.
-  if (activity_count == 0 && progress.at("state") != "running") return false;
+  if (activity_count == 0 && progress->state != "running") return false;
   const std::scoped_lock lock(mutex_);
   Observation& observation = observations_by_job_[job_id];
   if (claim.index != observation.claim_index || activity_count > observation.activity_count)

@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,8 +32,9 @@ class InventoryClaims {
 
   [[nodiscard]] Claim load_latest_claim(const JobRecord& record) const;
 
-  // Compares the `progress` that the claim's holder reports, which may be null, with its earlier ones. Does not block.
-  [[nodiscard]] bool is_advancing(const std::string& job_id, const Claim& claim, const nlohmann::json& progress);
+  // Compares the `progress` that the claim's holder reports, if any, with its earlier ones. Does not block.
+  [[nodiscard]] bool is_advancing(const std::string& job_id, const Claim& claim,
+                                  const std::optional<JobProgress>& progress);
 
   // Other workers see the attempt's progress while the result exists.
   [[nodiscard]] std::shared_ptr<InventoryActivity> begin_attempt(const std::string& job_id, TaskRunner& task_runner);

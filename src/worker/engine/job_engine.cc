@@ -331,17 +331,9 @@ void JobEngine::stop_job(const JobRecord& record) {
   implementation_->stop_job(record.id);
   // The members tell each other.
   constexpr size_t kMaxNotifiedCount = 32;
-  std::vector<WorkerIdentity> members = load_members(record);
-  if (members.empty()) {
-    // The acceptor of a queued job reads its outcome only rarely, and the inventory's holder only after its attempt.
-    const Incarnation holder = load_inventory_holder(record);
-    const EngineResources& resources = implementation_->resources;
-    members = resources.services.worker_directory.list_workers(resources.options.failure_timeout);
-    std::erase_if(members, [&](const WorkerIdentity& worker) {
-      return (worker.incarnation != record.acceptor && worker.incarnation != holder) ||
-             worker == resources.options.identity;
-    });
-  }
+  // The acceptor of a queued job reads its outcome only rarely, and the inventory's holder only after its attempt.
+  const std::vector<WorkerIdentity> members =
+      load_responsible_peers(record, implementation_->resources.options.failure_timeout);
   for (size_t index = 0; index < members.size(); index += 1 + (members.size() - 1) / kMaxNotifiedCount) {
     implementation_->send_job_finished(members[index], record.id);
   }
@@ -368,8 +360,21 @@ std::vector<WorkerIdentity> JobEngine::load_members(const JobRecord& record) con
   return plan ? plan->list_members() : std::vector<WorkerIdentity>();
 }
 
-Incarnation JobEngine::load_inventory_holder(const JobRecord& record) const {
-  return implementation_->resources.inventory_claims.load_latest_claim(record).holder;
+std::vector<WorkerIdentity> JobEngine::load_responsible_peers(const JobRecord& record,
+                                                              std::chrono::milliseconds max_listing_age) const {
+  const EngineResources& resources = implementation_->resources;
+  std::vector<WorkerIdentity> workers = load_members(record);
+  if (workers.empty()) {
+    const Incarnation holder = resources.inventory_claims.load_latest_claim(record).holder;
+    const auto is_holder = [holder](const WorkerIdentity& worker) { return worker.incarnation == holder; };
+    workers = resources.services.worker_directory.list_workers(max_listing_age);
+    std::erase_if(workers, [&](const WorkerIdentity& worker) {
+      return !is_holder(worker) && worker.incarnation != record.acceptor;
+    });
+    std::ranges::partition(workers, is_holder);
+  }
+  std::erase(workers, resources.options.identity);
+  return workers;
 }
 
 void JobEngine::wait_for_job(const std::string& job_id, std::chrono::milliseconds timeout) const {

@@ -14,9 +14,6 @@
 
 namespace exactsplit {
 
-// Followed by a job id. The response is a JobProgress, or null if the worker does not run the job.
-inline const std::string kProgressRoutePrefix = "/internal/progress/";
-
 class BlockStore;
 class InventoryService;
 class JobStore;
@@ -107,8 +104,10 @@ class JobEngine {
   // Reads the job's latest plan from the store and returns its members, the root first.
   [[nodiscard]] std::vector<WorkerIdentity> load_members(const JobRecord& record) const;
 
-  // Reads from the store which worker takes the inventory of a job without a plan: its acceptor, unless that failed.
-  [[nodiscard]] Incarnation load_inventory_holder(const JobRecord& record) const;
+  // Returns the other workers among those members. For a job without a plan, it returns those among the holder of its
+  // inventory's claim and its acceptor, in that order, which a listing of up to `max_listing_age` has.
+  [[nodiscard]] std::vector<WorkerIdentity> load_responsible_peers(const JobRecord& record,
+                                                                   std::chrono::milliseconds max_listing_age) const;
 
   // Blocks until get_progress(job_id) would return nothing, or for `timeout`.
   void wait_for_job(const std::string& job_id, std::chrono::milliseconds timeout) const;

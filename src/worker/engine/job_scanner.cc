@@ -11,6 +11,7 @@
 #include "step/job_context.h"
 #include "worker/admission/memory_budget.h"
 #include "worker/engine/inventory_claims.h"
+#include "worker/engine/remote_progress.h"
 #include "worker/job_store/job_index.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -141,27 +142,20 @@ bool JobScanner::is_healthy(const WorkerIdentity& worker) {
   }
 }
 
-nlohmann::json JobScanner::fetch_progress(const WorkerIdentity& member, const std::string& job_id) {
-  if (unreachable_members_.contains(member.incarnation)) return nullptr;
+std::optional<JobProgress> JobScanner::fetch_progress(const WorkerIdentity& member, const std::string& job_id) {
+  if (unreachable_members_.contains(member.incarnation)) return std::nullopt;
   try {
-    return nlohmann::json::parse(services_.peer_client.send_request(member, {.path = kProgressRoutePrefix + job_id}));
+    return fetch_job_progress(services_.peer_client, member, job_id);
   } catch (const Error& error) {
     log_debug(job_id, "cannot get progress from member {}: {}", member.api_address, error.what());
     unreachable_members_.insert(member.incarnation);
-    return nullptr;
+    return std::nullopt;
   }
 }
 
 bool JobScanner::is_running_epoch(const WorkerIdentity& member, const std::string& job_id, uint64_t epoch) {
-  const nlohmann::json progress = fetch_progress(member, job_id);
-  return !progress.is_null() && progress.at("epoch").get<uint64_t>() >= epoch;
-}
-
-bool JobScanner::is_inventory_advancing(const JobRecord& record, const std::vector<WorkerIdentity>& workers) {
-  const InventoryClaims::Claim claim = inventory_claims_.load_latest_claim(record);
-  const auto holder = std::ranges::find(workers, claim.holder, &WorkerIdentity::incarnation);
-  return holder != workers.end() &&
-         inventory_claims_.is_advancing(record.id, claim, fetch_progress(*holder, record.id));
+  const std::optional<JobProgress> progress = fetch_progress(member, job_id);
+  return progress && progress->epoch >= epoch;
 }
 
 void JobScanner::scan_job(const std::string& job_id, ScannedJob job) {
@@ -188,11 +182,19 @@ void JobScanner::scan_job(const std::string& job_id, ScannedJob job) {
       (plan ? is_running_epoch(*responsible, job_id, plan->get_epoch()) : is_healthy(*responsible))) {
     return;
   }
-  if (!plan && is_inventory_advancing(*record, workers)) return;
-  if (is_plan_overdue) counts.overdue_count = 2 * counts.total_count;
-  if (is_plan_overdue && rank_ >= kMaxQueuedJobAdopterCount && responsible != workers.end()) {
-    const nlohmann::json progress = fetch_progress(*responsible, job_id);
-    if (!progress.is_null() && progress.at("detail") == kBusyWorkersDetail) return;
+  if (!plan) {
+    const auto find_progress = [&](Incarnation incarnation) {
+      const auto worker = std::ranges::find(workers, incarnation, &WorkerIdentity::incarnation);
+      return worker == workers.end() ? std::nullopt : fetch_progress(*worker, job_id);
+    };
+    const InventoryClaims::Claim claim = inventory_claims_.load_latest_claim(*record);
+    std::optional<JobProgress> progress = find_progress(claim.holder);
+    if (inventory_claims_.is_advancing(job_id, claim, progress)) return;
+    if (is_plan_overdue) counts.overdue_count = 2 * counts.total_count;
+    if (is_plan_overdue && rank_ >= kMaxQueuedJobAdopterCount) {
+      if (claim.holder != record->acceptor) progress = find_progress(record->acceptor);
+      if (progress && progress->detail == kBusyWorkersDetail) return;
+    }
   }
   record = services_.job_store.load_record(job_id, RecordContent::kComplete,
                                            compute_max_policy_bytes(memory_budget_.get_cache_bytes()));

@@ -3,7 +3,7 @@
 #include <chrono>
 #include <functional>
 #include <map>
-#include <nlohmann/json.hpp>
+#include <optional>
 #include <set>
 #include <string>
 #include <thread>
@@ -46,11 +46,10 @@ class JobScanner {
   [[nodiscard]] ScannedJob load_job(const std::string& job_id) const;
   void scan_job(const std::string& job_id, ScannedJob job);
   bool is_healthy(const WorkerIdentity& worker);
-  // Returns null if `member` is unreachable, or neither plans nor runs the job.
-  nlohmann::json fetch_progress(const WorkerIdentity& member, const std::string& job_id);
+  // Returns nothing if `member` is unreachable, or neither plans nor runs the job.
+  std::optional<JobProgress> fetch_progress(const WorkerIdentity& member, const std::string& job_id);
   // Returns whether `member` reports that it runs `epoch` of the job, or a later one.
   bool is_running_epoch(const WorkerIdentity& member, const std::string& job_id, uint64_t epoch);
-  bool is_inventory_advancing(const JobRecord& record, const std::vector<WorkerIdentity>& workers);
   void check_job_is_supported(const JobRecord& record) const;
 
   EngineServices services_;

@@ -21,6 +21,17 @@ inline const std::string kDefaultPoolName = "default";
 
 inline bool is_default_pool(const std::string& pool_id) { return pool_id.ends_with("." + kDefaultPoolName); }
 
+// The pool of a command's temporary workers is named with this prefix and random hexadecimal digits.
+inline const std::string kTemporaryPoolPrefix = "run-";
+inline constexpr size_t kTemporaryPoolDigitCount = 16;
+
+inline bool is_temporary_pool(const std::string& pool_id) {
+  const std::string name = pool_id.substr(pool_id.rfind('.') + 1);
+  return name.starts_with(kTemporaryPoolPrefix) &&
+         name.size() == kTemporaryPoolPrefix.size() + kTemporaryPoolDigitCount &&
+         name.find_first_not_of("0123456789abcdef", kTemporaryPoolPrefix.size()) == std::string::npos;
+}
+
 // Returns the name that scopes leases and the index of unfinished jobs. Throws kRefused for an invalid `pool_name`.
 std::string get_pool_id(const std::string& cluster_id, const std::string& pool_name);
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "store/connection_queue.h"
+#include "worker/membership/pool_liveness.h"
 #include "worker/runtime/log.h"
 
 namespace exactsplit {
@@ -18,6 +19,8 @@ constexpr milliseconds kMinIdleListingInterval{4000};
 // A pool of any size lists about once a second in total.
 constexpr milliseconds kIdleListingIntervalPerWorker{1000};
 constexpr milliseconds kOverdueWriteCheckInterval{250};
+constexpr int kPutLatencyGrowth = 4;
+constexpr milliseconds kMaxShortPutLatency{250};
 constexpr seconds kTerminationRetention{30};
 // After a restart of the whole cluster every worker sees the same obsolete leases, so each removes a random sample.
 constexpr size_t kMaxRemovalsPerListing = 4;
@@ -51,7 +54,7 @@ std::optional<size_t> compute_sample_rank(const std::vector<Lease>& leases, cons
 WorkerDirectory::WorkerDirectory(Store& store, const std::string& pool_id, WorkerIdentity identity,
                                  milliseconds idle_delay)
     : store_(store),
-      key_prefix_("leases/" + pool_id + ","),
+      key_prefix_(get_lease_key_prefix(pool_id)),
       identity_(std::move(identity)),
       idle_delay_(idle_delay),
       renewal_task_("renew the lease", [this] { return renew_lease(); }),
@@ -124,7 +127,10 @@ milliseconds WorkerDirectory::renew_lease() {
   if (const std::scoped_lock lock(mutex_); renewal_deadline_)
     renewal_deadline_ = std::min(*renewal_deadline_, start_time + lease.renewal_interval);
   store_.overwrite(key, "");
-  put_latency_ = std::chrono::duration_cast<milliseconds>(Clock::now() - start_time);
+  // A long lease delays takeovers, so the estimate rises gradually: one slow put may be a stall that has ended.
+  const auto latency = std::chrono::duration_cast<milliseconds>(Clock::now() - start_time);
+  put_latency_ =
+      last_key_.empty() ? latency : std::min(latency, kPutLatencyGrowth * put_latency_ + kMaxShortPutLatency);
   record_renewal(lease, busy_lease);
   // A listing is not atomic, so the key of an earlier interval stays until the second renewal of its successor.
   if (std::exchange(last_key_, key) == key) {

@@ -18,26 +18,29 @@ void check_authentication(const WorkerIdentity& peer, const HttpResponse& respon
 
 class PeerClient::IdleConnections {
  public:
-  // Returns null if there is no connection to `peer`.
-  std::unique_ptr<HttpClient> take_connection(const WorkerIdentity& peer) {
+  // A peer, and the timeout with which its client reconnects.
+  using Key = std::pair<WorkerIdentity, std::chrono::milliseconds>;
+
+  // Returns null if there is no such connection.
+  std::unique_ptr<HttpClient> take_connection(const Key& key) {
     const std::lock_guard lock(mutex_);
-    const auto entry = std::ranges::find(entries_, peer, &Entry::first);
+    const auto entry = std::ranges::find(entries_, key, &Entry::first);
     if (entry == entries_.end()) return nullptr;
     std::unique_ptr<HttpClient> client = std::move(entry->second);
     entries_.erase(entry);
     return client;
   }
 
-  void add_connection(const WorkerIdentity& peer, std::unique_ptr<HttpClient> client) {
+  void add_connection(const Key& key, std::unique_ptr<HttpClient> client) {
     const std::lock_guard lock(mutex_);
-    entries_.emplace_front(peer, std::move(client));
+    entries_.emplace_front(key, std::move(client));
     if (entries_.size() <= kMaxConnectionCount) return;
     client = std::move(entries_.back().second);  // Closed after the lock is released.
     entries_.pop_back();
   }
 
  private:
-  using Entry = std::pair<WorkerIdentity, std::unique_ptr<HttpClient>>;
+  using Entry = std::pair<Key, std::unique_ptr<HttpClient>>;
   static constexpr size_t kMaxConnectionCount = 16;
 
   std::mutex mutex_;
@@ -46,6 +49,12 @@ class PeerClient::IdleConnections {
 
 PeerClient::PeerClient(Credentials credentials, std::chrono::milliseconds timeout)
     : idle_connections_(std::make_shared<IdleConnections>()), credentials_(std::move(credentials)), timeout_(timeout) {}
+
+PeerClient PeerClient::limit_timeout(std::chrono::milliseconds timeout) const {
+  PeerClient client = *this;
+  client.timeout_ = std::min(timeout_, timeout);
+  return client;
+}
 
 Bytes PeerClient::send_request(const WorkerIdentity& peer, const HttpRequest& request,
                                std::chrono::milliseconds processing_time) const {
@@ -57,7 +66,7 @@ Bytes PeerClient::send_request(const WorkerIdentity& peer, const HttpRequest& re
 void PeerClient::download_response(const WorkerIdentity& peer, const HttpRequest& request,
                                    const std::function<void(ByteView)>& write_chunk,
                                    std::chrono::milliseconds processing_time) const {
-  std::unique_ptr<HttpClient> client = idle_connections_->take_connection(peer);
+  std::unique_ptr<HttpClient> client = idle_connections_->take_connection({peer, timeout_});
   const auto retry_deadline = std::chrono::steady_clock::now() + timeout_ / 2;
   bool may_retry = client != nullptr;  // The peer may close an idle connection at any time.
   if (!client) client = std::make_unique<HttpClient>(peer.api_address, credentials_, HttpClientOptions{timeout_});
@@ -75,7 +84,7 @@ void PeerClient::download_response(const WorkerIdentity& peer, const HttpRequest
     if (!may_retry || std::chrono::steady_clock::now() > retry_deadline) throw;
     response = send();
   }
-  idle_connections_->add_connection(peer, std::move(client));
+  idle_connections_->add_connection({peer, timeout_}, std::move(client));
   check_authentication(peer, response);
   check_response(response);
 }

@@ -19,6 +19,9 @@ class PeerClient {
 
   [[nodiscard]] std::chrono::milliseconds get_timeout() const { return timeout_; }
 
+  // Returns a copy whose timeout is at most `timeout`.
+  [[nodiscard]] PeerClient limit_timeout(std::chrono::milliseconds timeout) const;
+
   // Returns the response body. `processing_time` extends the timeout.
   [[nodiscard]] Bytes send_request(const WorkerIdentity& peer, const HttpRequest& request,
                                    std::chrono::milliseconds processing_time = {}) const;
