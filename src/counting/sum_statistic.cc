@@ -55,6 +55,11 @@ std::vector<uint16_t>& get_thread_bins() {
   return bins;
 }
 
+Bytes& get_thread_chunks() {
+  thread_local Bytes chunks;
+  return chunks;
+}
+
 // Some encoded histograms, split into their two parts.
 struct Summands {
   Summands() = default;
@@ -73,6 +78,7 @@ struct Summands {
 };
 
 // Keeps the bins of the summed rows until it flushes. Then it sums one table at a time, which stays in the CPU's cache.
+// The shard that would exceed `max_bytes` is summed while it is read, so the bins of only one of its columns are kept.
 template <typename Cell>
 class SumAccumulator final : public TileAccumulator {
  public:
@@ -81,20 +87,31 @@ class SumAccumulator final : public TileAccumulator {
       : counts_(std::move(counts)),
         bin_counts_(bin_counts.begin(), bin_counts.end()),
         treatment_count_(treatment_count),
-        max_bytes_(max_bytes) {}
+        max_bytes_(max_bytes) {
+    chunks_.clear();
+  }
+
+  SumAccumulator(const SumAccumulator&) = delete;
+  SumAccumulator& operator=(const SumAccumulator&) = delete;
+  ~SumAccumulator() override {
+    // Only a running step is charged for more.
+    constexpr size_t kMaxKeptChunkBytes = size_t{2} << 20;
+    if (chunks_.capacity() > kMaxKeptChunkBytes) Bytes().swap(chunks_);
+  }
 
   void set_summed_rows(const std::shared_ptr<const SummedRows>& rows) override { next_rows_ = rows; }
 
   std::optional<Bytes> add_shard(const RowSegments& segments, bool is_last, const ColumnReader& read_column) override {
     if (!next_rows_) throw_internal("cannot sum a shard: its amounts and weights were not set");
-    const SummedRows& rows = *shards_.emplace_back(std::move(next_rows_), held_bin_count_).rows;
-    const size_t row_count = rows.get_row_count();
-    held_bin_count_ += bin_counts_.size() * row_count;
+    const size_t row_count = next_rows_->get_row_count();
+    held_bytes_ += bin_counts_.size() * row_count * sizeof(uint16_t) + next_rows_->get_memory_size();
+    const bool is_flushed = is_last || held_bytes_ > max_bytes_;
+    const Shard& shard = shards_.emplace_back(std::move(next_rows_), held_bin_count_, is_flushed ? 0 : row_count);
+    const SummedRows& rows = *shard.rows;
+    held_bin_count_ += (is_flushed ? 1 : bin_counts_.size()) * row_count;
     bins_.resize(std::max(bins_.size(), held_bin_count_));
-    const size_t shard_bytes = bin_counts_.size() * row_count * sizeof(uint16_t) + rows.get_memory_size();
-    held_bytes_ += shard_bytes;
     const auto read_and_keep = [&](size_t column_index, const ColumnConsumer& consumer) {
-      uint16_t* const kept_bins = bins_.data() + shards_.back().first_bin_index + column_index * row_count;
+      uint16_t* const kept_bins = get_bins(shard, column_index).data();
       size_t position = 0;
       size_t kept_count = 0;
       const auto keep_bins = [&](std::span<const uint16_t> bins) {
@@ -113,8 +130,9 @@ class SumAccumulator final : public TileAccumulator {
       read_column(column_index, keeper);
       if (kept_count != row_count)
         throw_internal("cannot sum column: read {} rows, expected {}", kept_count, row_count);
+      if (is_flushed) sum_column(column_index);
     };
-    return append_sums(counts_->add_shard(segments, is_last || held_bytes_ > max_bytes_, read_and_keep));
+    return append_sums(counts_->add_shard(segments, is_flushed, read_and_keep));
   }
 
   std::optional<Bytes> flush() override { return append_sums(counts_->flush()); }
@@ -123,19 +141,25 @@ class SumAccumulator final : public TileAccumulator {
   struct Shard {
     std::shared_ptr<const SummedRows> rows;
     size_t first_bin_index = 0;
+    size_t column_stride = 0;  // 0 if each column overwrites the previous one.
   };
+
+  [[nodiscard]] std::span<uint16_t> get_bins(const Shard& shard, size_t column_index) const {
+    return std::span(bins_).subspan(shard.first_bin_index + column_index * shard.column_stride,
+                                    shard.rows->get_row_count());
+  }
+
+  [[nodiscard]] size_t get_node_count() const {
+    return shards_.front().rows->get_segment_count() / count_classes(treatment_count_);
+  }
 
   void append_treatment(size_t column_index, size_t node_index, uint32_t treatment, Bytes& output) {
     lists_.clear();
     size_t row_count = 0;
-    for (const auto& [rows, first_bin_index] : shards_) {
-      const size_t size = rows->get_row_count();
+    for (const Shard& shard : shards_) {
       for (const uint32_t label : {kNegativeLabel, kPositiveLabel}) {
         const size_t segment = node_index * count_classes(treatment_count_) + get_class_index(treatment, label);
-        row_count += lists_
-                         .emplace_back(rows->get_segment(
-                             segment, std::span(bins_).subspan(first_bin_index + column_index * size, size)))
-                         .bins.size();
+        row_count += lists_.emplace_back(shard.rows->get_segment(segment, get_bins(shard, column_index))).bins.size();
       }
     }
     if (row_count <= kMaxListedRowsPerBin * bin_counts_[column_index]) {
@@ -148,25 +172,35 @@ class SumAccumulator final : public TileAccumulator {
     append_table_chunk<Cell>(treatment, table_, output);
   }
 
+  void sum_column(size_t column_index) {
+    if (column_index != summed_column_count_)
+      throw_internal("cannot sum column_index={}: expected {}", column_index, summed_column_count_);
+    ++summed_column_count_;
+    for (size_t node_index = 0; node_index < get_node_count(); ++node_index) {
+      append_with_prefix(chunks_, [&] {
+        for (uint32_t treatment = 0; treatment < treatment_count_; ++treatment)
+          append_treatment(column_index, node_index, treatment, chunks_);
+      });
+    }
+  }
+
   std::optional<Bytes> append_sums(const std::optional<Bytes>& counts) {
     if (!counts) return std::nullopt;
-    thread_local Bytes output;
-    output.clear();
-    ByteReader reader(*counts);
-    const size_t node_count = shards_.front().rows->get_segment_count() / count_classes(treatment_count_);
-    for (size_t column_index = 0; column_index < bin_counts_.size(); ++column_index) {
-      for (size_t node_index = 0; node_index < node_count; ++node_index) {
-        append_with_prefix(output, [&] {
-          append_counts(reader.read_string(), output);
-          for (uint32_t treatment = 0; treatment < treatment_count_; ++treatment)
-            append_treatment(column_index, node_index, treatment, output);
-        });
-      }
+    while (summed_column_count_ < bin_counts_.size()) sum_column(summed_column_count_);
+    Bytes output;
+    output.reserve(counts->size() + chunks_.size());
+    ByteReader count_reader(*counts);
+    for (ByteReader chunk_reader(chunks_); !chunk_reader.is_at_end();) {
+      append_with_prefix(output, [&] {
+        append_counts(count_reader.read_string(), output);
+        output += chunk_reader.read_string();
+      });
     }
+    chunks_.clear();
     shards_.clear();
     held_bytes_ = 0;
     held_bin_count_ = 0;
-    // The copy has the exact size, and the scratch memory keeps its capacity.
+    summed_column_count_ = 0;
     return output;
   }
 
@@ -178,9 +212,11 @@ class SumAccumulator final : public TileAccumulator {
   std::vector<Shard> shards_;
   size_t held_bytes_ = 0;
   size_t held_bin_count_ = 0;
+  size_t summed_column_count_ = 0;
   std::vector<RowList> lists_;
   std::vector<Cell>& table_ = get_thread_cells<Cell>();
   std::vector<uint16_t>& bins_ = get_thread_bins();  // By shard, then column, then list_index.
+  Bytes& chunks_ = get_thread_chunks();              // One string for each summed column and, within it, each node.
 };
 
 // Decodes the chunks only when they are scored, or when tables are smaller than their concatenation.

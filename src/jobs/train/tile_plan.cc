@@ -84,6 +84,20 @@ TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
           .min_node_set_limit = kMinNodeSetLimit * std::min(task_count, parallel_task_count) / parallel_task_count};
 }
 
+// With sums, nearly every shard yields a partial sum. Each thread holds two, and a tile merges eight while it collects
+// the next eight.
+uint64_t count_partial_copies(const ClusterShape& cluster) { return 2 * cluster.thread_count + 16; }
+
+uint64_t get_max_partial_copy_bytes(const ClusterShape& cluster) { return cluster.cache_bytes / 4; }
+
+TileLimits fit_partial_copies(const TilePlanInput& input, TileLimits limits) {
+  if (!input.has_sums) return limits;
+  const uint64_t max_bytes = get_max_partial_copy_bytes(input.cluster) / count_partial_copies(input.cluster);
+  limits.partial_bytes = std::min(limits.partial_bytes, max_bytes);
+  limits.batch_bytes = std::min(limits.batch_bytes, max_bytes);
+  return limits;
+}
+
 uint64_t estimate_partial_bytes(const TilePlanInput& input, uint32_t bin_count, NodeSetSize size) {
   const uint64_t mean_row_count =
       1 + size.row_count / (size.node_count * input.cluster.worker_count) * input.cluster.row_group_width;
@@ -208,7 +222,19 @@ TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass
           .find_column_group = [dataset = context.dataset](
                                    const ManifestColumn& column) { return dataset->get_column_group(column.name); },
           .state_bytes_per_row = kShardStateBytesPerRow + (context.job->settings.sums ? kSumStateBytesPerRow : 0),
-          .has_adjacent_groups = context.dataset->is_remote()};
+          .has_adjacent_groups = context.dataset->is_remote(),
+          .has_sums = context.job->settings.sums.has_value()};
+}
+
+uint64_t estimate_counting_bytes(const TilePlanInput& input, std::span<const HistogramTile> tiles) {
+  if (!input.has_sums) return 0;
+  const ClusterShape& cluster = input.cluster;
+  uint64_t partial_bytes = 0;
+  for (const HistogramTile& tile : tiles) partial_bytes = std::max(partial_bytes, tile.layout.partial_bytes);
+  const uint64_t member_row_count = input.input_row_count / cluster.worker_count * cluster.row_group_width;
+  // A thread holds the state of its shard also if the cache has no room for it.
+  return kSumStateBytesPerRow * std::min(member_row_count, cluster.thread_count * cluster.shard_rows) +
+         std::min(count_partial_copies(cluster) * partial_bytes, get_max_partial_copy_bytes(cluster));
 }
 
 uint32_t find_max_bin_count(ColumnSpan columns) {
@@ -241,7 +267,7 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan col
     row_input.find_column_group = nullptr;
     return plan_tiles(row_input, columns, node_sets);
   }
-  const TileLimits limits = choose_limits(input, columns);
+  const TileLimits limits = fit_partial_copies(input, choose_limits(input, columns));
   const std::vector<NodeSetBatch> batches = batch_node_sets(input, columns, node_sets, limits);
   std::vector<HistogramTile> tiles;
   const std::vector<OwnerGroup> groups = list_owner_groups(input, columns, limits.group_column_count);

@@ -38,9 +38,13 @@ struct TilePlanInput {
   std::function<uint32_t(const ManifestColumn&)> find_column_group;  // If empty, members count their own rows.
   uint64_t state_bytes_per_row = kShardStateBytesPerRow;
   bool has_adjacent_groups = false;  // Each holder has one run of column groups.
+  bool has_sums = false;
 };
 
 TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass);
+
+// Returns what a member's threads need beyond their scratch memory to count `tiles`.
+uint64_t estimate_counting_bytes(const TilePlanInput& input, std::span<const HistogramTile> tiles);
 
 uint32_t find_max_bin_count(ColumnSpan columns);
 
