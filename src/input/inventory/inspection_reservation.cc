@@ -67,7 +67,8 @@ bool InspectionReservation::fits_in_limit() const {
     if (!std::ranges::binary_search(blocked_uris, reservation->uri_)) earlier_bytes += reservation->size_bytes_;
   }
   const uint64_t total_bytes = earlier_bytes + size_bytes_;
-  return total_bytes <= kMaxCsvTaskBytes || total_bytes - kMaxCsvTaskBytes <= get_io_thread_memory_limit();
+  return earlier_bytes == 0 || total_bytes <= kMaxCsvTaskBytes ||
+         total_bytes - kMaxCsvTaskBytes <= get_io_thread_memory_limit();
 }
 
 }  // namespace exactsplit

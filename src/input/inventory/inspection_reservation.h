@@ -15,7 +15,7 @@ class InspectionReservation {
  public:
   // Waits, in order of arrival, until the process's reservations fit in get_io_thread_memory_limit() plus one task.
   // Those of files with a blocked system call do not count, and those of S3 objects count only for S3 objects.
-  // A small `size_bytes` never waits, and none may exceed kMaxCsvTaskBytes.
+  // A small `size_bytes` never waits, and one that can never fit waits until it is the first.
   InspectionReservation(std::string uri, uint64_t size_bytes);
   InspectionReservation(const InspectionReservation&) = delete;
   InspectionReservation& operator=(const InspectionReservation&) = delete;

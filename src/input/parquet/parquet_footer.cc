@@ -49,8 +49,32 @@ struct FileMetadata {
   std::vector<RowGroup> row_groups;
 };
 
-// `reservation` is set to the memory for reading and parsing the footer.
-Bytes read_footer_bytes(const FileReader& reader, std::optional<InspectionReservation>& reservation) {
+// Calls `parse` with the memory for reading and parsing a footer of `footer_size` bytes. The worker's cache is charged
+// for what exceeds one inspection task.
+void run_with_footer_memory(const std::string& uri, uint64_t footer_size, const std::function<void()>& parse) {
+  // A column chunk has at least 28 bytes in the footer, and up to 88 in LeafChunk, ParquetChunk and ChunkTable.
+  constexpr uint64_t kMemoryPerFooterByte = 4;
+  // The refusal's limit also has room for the job's state, and for somewhat larger footers of other files.
+  constexpr uint64_t kRefusalMarginFactor = 2;
+  const uint64_t size_bytes = kMemoryPerFooterByte * footer_size;
+  const InspectionReservation reservation(uri, size_bytes);
+  bool is_parsed = false;
+  if (size_bytes > kMaxCsvTaskBytes) {
+    // Unlike reserve_input_memory, this does not wait for threads that may be waiting for this footer.
+    ObjectChunkCache::use_cache([&](JobCache& cache) {
+      cache.check_input_memory({.size_bytes = size_bytes - kMaxCsvTaskBytes,
+                                .max_size_bytes = kRefusalMarginFactor * size_bytes,
+                                .subject = "Parquet footers",
+                                .remedy = "write the files with fewer row groups"});
+      cache.resize_state_reservation(size_bytes - kMaxCsvTaskBytes);
+      parse();
+      is_parsed = true;
+    });
+  }
+  if (!is_parsed) parse();
+}
+
+void read_footer_bytes(const FileReader& reader, const std::function<void(ByteView)>& parse) {
   const uint64_t trailer_offset = std::max(reader.get_size(), kTrailerBytes) - kTrailerBytes;
   // A guess saves a second request. The files of one input have similar footers.
   static std::atomic<uint64_t> recent_footer_size = 0;
@@ -73,13 +97,15 @@ Bytes read_footer_bytes(const FileReader& reader, std::optional<InspectionReserv
     throw parquet::ParquetException("footer_size=", footer_size, ", expected at most ", max_footer_size);
   constexpr uint64_t kMaxGuessedBytes = uint64_t{1} << 20;
   recent_footer_size = footer_size <= kMaxGuessedBytes ? footer_size : 0;
-  if (footer_size > kMaxGuessedBytes)
-    reservation.emplace(reader.get_uri(), std::min(kMaxCsvTaskBytes, 3 * uint64_t{footer_size}));
-  const uint64_t known_size = std::min<uint64_t>(footer_size, guessed_size);
-  Bytes footer(footer_size, '\0');
-  reader.read_into(trailer_offset - footer_size, std::span(footer).first(footer_size - known_size));
-  tail.copy(footer.data() + footer_size - known_size, known_size, guessed_size - known_size);
-  return footer;
+  const auto read_and_parse = [&] {
+    const uint64_t known_size = std::min<uint64_t>(footer_size, guessed_size);
+    Bytes footer(footer_size, '\0');
+    reader.read_into(trailer_offset - footer_size, std::span(footer).first(footer_size - known_size));
+    tail.copy(footer.data() + footer_size - known_size, known_size, guessed_size - known_size);
+    parse(footer);
+  };
+  if (footer_size <= kMaxGuessedBytes) return read_and_parse();
+  run_with_footer_memory(reader.get_uri(), footer_size, read_and_parse);
 }
 
 // The constants in the next three functions are field ids of parquet.thrift.
@@ -177,7 +203,10 @@ ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size)
   footer.calendar = find_legacy_calendar(metadata.encoded_key_values);
   const bool is_always_compressed = ApplicationVersion(std::string(metadata.writer_name))
                                         .VersionLt(ApplicationVersion::PARQUET_CPP_10353_FIXED_VERSION());
+  size_t chunk_count = 0;
+  for (const RowGroup& group : metadata.row_groups) chunk_count += group.chunks.size();
   std::vector<ParquetChunk> column_chunks;
+  column_chunks.reserve(chunk_count);
   for (const RowGroup& group : metadata.row_groups) {
     const auto& [row_count, chunks] = group;
     if (row_count == 0) continue;
@@ -269,13 +298,14 @@ ParquetFooter read_parquet_footer(const FileReader& reader, FooterCaching cachin
   if (auto footer = may_be_kept ? find_cached_footer(reader.get_uri(), reader.get_version()) : std::nullopt)
     return std::move(*footer);
   try {
-    std::optional<InspectionReservation> reservation;
-    const Bytes bytes = read_footer_bytes(reader, reservation);
-
-    ParquetFooter footer = convert_metadata(parse_metadata(bytes), reader.get_size());
-    footer.checksum = compute_checksum(bytes);
-    if (caching == FooterCaching::kFindAndKeep && may_be_kept && (reader.is_remote() || bytes.size() >= kMinKeptBytes))
-      keep_footer(reader, footer);
+    ParquetFooter footer;
+    bool is_kept = caching == FooterCaching::kFindAndKeep && may_be_kept;
+    read_footer_bytes(reader, [&](ByteView bytes) {
+      footer = convert_metadata(parse_metadata(bytes), reader.get_size());
+      footer.checksum = compute_checksum(bytes);
+      is_kept = is_kept && (reader.is_remote() || bytes.size() >= kMinKeptBytes);
+    });
+    if (is_kept) keep_footer(reader, footer);
     return footer;
   } catch (const parquet::ParquetException& error) {
     reader.throw_invalid(fmt::format("corrupt Parquet footer: {}", error.what()));
