@@ -1,9 +1,8 @@
-"""Known bug: reading position deletes takes a worker beyond --memory-limit."""
+"""Reading position deletes stays within --memory-limit, or names a sufficient one."""
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
-import pytest
 from deployment import Deployment
 from iceberg_writer import IcebergWriter
 from pyiceberg.manifest import DataFile, FileFormat
@@ -22,7 +21,6 @@ def delete_positions(writer, positions):
     writer.commit_deletes([DataFile.from_args(3, partition=data_file.partition, record_count=len(positions), **fields)])
 
 
-@pytest.mark.xfail(strict=True, reason="deleted rows are assumed to take as much memory as their compressed file")
 def test_position_deletes_are_charged(tmp_path):
     random = np.random.default_rng(0)
     rows = pa.table({name: random.integers(0, 2, ROW_COUNT, "int32") for name in ("x", "y")})

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base64.h"
+#include "input/inventory/deleted_rows_builder.h"
 #include "model/json_field.h"
 
 namespace exactsplit {
@@ -53,17 +54,22 @@ DeletedRows::DeletedRows(std::vector<uint64_t> stored_indices)
     : DeletedRows(convert_to_ranges(std::move(stored_indices))) {}
 
 DeletedRows::DeletedRows(const RangeSet& stored_indices) {
-  if (stored_indices.empty()) return;
-  if (const uint64_t end_index = stored_indices.get_ranges().back().end; end_index > kMaxJsonInteger)
-    throw_refused("cannot delete row_index={}: expected less than {}", end_index - 1, kMaxJsonInteger);
-  ByteWriter writer;
-  uint64_t end_index = 0;
-  for (const Range run : stored_indices.get_ranges()) {
-    writer.write_varint(run.begin - end_index);
-    writer.write_varint(run.size());
-    end_index = run.end;
-  }
-  runs_ = std::make_shared<const Runs>(writer.take_bytes());
+  DeletedRowsBuilder builder;
+  for (const Range run : stored_indices.get_ranges()) builder.append_run(run);
+  *this = std::move(builder).build_rows();
+}
+
+void DeletedRowsBuilder::append_run(Range run) {
+  if (run.end > kMaxJsonInteger)
+    throw_refused("cannot delete row_index={}: expected less than {}", run.end - 1, kMaxJsonInteger);
+  lengths_.write_varint(run.begin - end_index_);
+  lengths_.write_varint(run.size());
+  end_index_ = run.end;
+}
+
+DeletedRows DeletedRowsBuilder::build_rows() && {
+  const std::string text = encode_base64(lengths_.take_bytes());
+  return DeletedRows::decode(text);
 }
 
 std::string DeletedRows::encode() const { return empty() ? "" : encode_base64(runs_->lengths); }

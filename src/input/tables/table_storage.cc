@@ -2,6 +2,7 @@
 
 #include <arrow/buffer.h>
 #include <arrow/io/interfaces.h>
+#include <arrow/memory_pool.h>
 #include <arrow/record_batch.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/file_reader.h>
@@ -22,14 +23,79 @@
 namespace exactsplit {
 namespace {
 
-// Lets libparquet read a FileReader. It keeps the first Error, whose kind a Status would lose.
-class ArrowFile final : public arrow::io::RandomAccessFile {
+constexpr int64_t kStreamBufferBytes = int64_t{1} << 20;
+constexpr uint64_t kBatchBytes = uint64_t{512} << 10;
+constexpr uint64_t kMaxBatchRows = 4096;
+
+// Keeps the first Error of libparquet's calls of this file's classes, whose kind a Status would lose.
+class ErrorRecorder {
  public:
-  explicit ArrowFile(const FileReader& reader) : reader_(reader) {}
+  arrow::Status run_function(const std::function<void()>& function) {
+    try {
+      function();
+      return arrow::Status::OK();
+    } catch (const Error& error) {
+      if (!error_) error_ = std::current_exception();
+      return arrow::Status::IOError(error.what());
+    }
+  }
 
   void rethrow_error() const {
     if (error_) std::rethrow_exception(error_);
   }
+
+ private:
+  std::exception_ptr error_;
+};
+
+// Charges each of libparquet's buffers before it is allocated. Not thread-safe.
+class ChargedPool final : public arrow::ProxyMemoryPool {
+ public:
+  ChargedPool(const ChargeResizer& resize_charge, ErrorRecorder& errors)
+      : ProxyMemoryPool(arrow::system_memory_pool()), resize_charge_(resize_charge), errors_(errors) {}
+  ChargedPool(const ChargedPool&) = delete;
+  ChargedPool& operator=(const ChargedPool&) = delete;
+  ~ChargedPool() override { release_bytes(size_bytes_); }
+
+  void set_max_bytes(uint64_t size_bytes) { max_bytes_ = size_bytes; }
+
+  arrow::Status add_bytes(uint64_t size_bytes) {
+    const uint64_t old_bytes = std::exchange(size_bytes_, size_bytes_ + size_bytes);
+    return errors_.run_function([&] { resize_charge_(old_bytes, size_bytes_, max_bytes_); });
+  }
+
+  arrow::Status Allocate(int64_t size, int64_t alignment, uint8_t** output) override {
+    ARROW_RETURN_NOT_OK(add_bytes(size));
+    return ProxyMemoryPool::Allocate(size, alignment, output);
+  }
+  arrow::Status Reallocate(int64_t old_size, int64_t new_size, int64_t alignment, uint8_t** buffer) override {
+    ARROW_RETURN_NOT_OK(add_bytes(new_size));
+    ARROW_RETURN_NOT_OK(ProxyMemoryPool::Reallocate(old_size, new_size, alignment, buffer));
+    release_bytes(old_size);
+    return arrow::Status::OK();
+  }
+  void Free(uint8_t* buffer, int64_t size, int64_t alignment) override {
+    ProxyMemoryPool::Free(buffer, size, alignment);
+    release_bytes(size);
+  }
+
+ private:
+  void release_bytes(uint64_t size_bytes) {
+    const uint64_t old_bytes = std::exchange(size_bytes_, size_bytes_ - size_bytes);
+    resize_charge_(old_bytes, size_bytes_, max_bytes_);
+  }
+
+  const ChargeResizer& resize_charge_;
+  ErrorRecorder& errors_;
+  uint64_t size_bytes_ = 0;
+  uint64_t max_bytes_ = 0;
+};
+
+// Lets libparquet read a FileReader.
+class ArrowFile final : public arrow::io::RandomAccessFile {
+ public:
+  ArrowFile(const FileReader& reader, ChargedPool& pool, ErrorRecorder& errors)
+      : reader_(reader), pool_(pool), errors_(errors) {}
 
   arrow::Status Close() override { return arrow::Status::OK(); }
   [[nodiscard]] bool closed() const override { return false; }
@@ -40,17 +106,16 @@ class ArrowFile final : public arrow::io::RandomAccessFile {
     return arrow::Status::OK();
   }
   arrow::Result<int64_t> Read(int64_t size, void* destination) override {
-    try {
-      reader_.read_into(position_, {static_cast<char*>(destination), static_cast<size_t>(size)});
-    } catch (const Error& error) {
-      if (!error_) error_ = std::current_exception();
-      return arrow::Status::IOError(error.what());
-    }
+    ARROW_RETURN_NOT_OK(errors_.run_function(
+        [&] { reader_.read_into(position_, {static_cast<char*>(destination), static_cast<size_t>(size)}); }));
     position_ += size;
     return size;
   }
+  // Only the footer is read in this way. Its parsed form is outside the pool.
   arrow::Result<std::shared_ptr<arrow::Buffer>> Read(int64_t size) override {
+    constexpr uint64_t kMemoryPerFooterByte = 16;
     if (size < 0 || std::cmp_greater(size, reader_.get_size())) return arrow::Status::IOError("invalid size ", size);
+    ARROW_RETURN_NOT_OK(pool_.add_bytes(kMemoryPerFooterByte * size));
     Bytes bytes(size, '\0');
     ARROW_RETURN_NOT_OK(Read(size, bytes.data()));
     return arrow::Buffer::FromString(std::move(bytes));
@@ -58,8 +123,9 @@ class ArrowFile final : public arrow::io::RandomAccessFile {
 
  private:
   const FileReader& reader_;
+  ChargedPool& pool_;
+  ErrorRecorder& errors_;
   int64_t position_ = 0;
-  std::exception_ptr error_;
 };
 
 std::vector<int> select_leaves(const parquet::SchemaDescriptor& schema, std::span<const std::string_view> paths) {
@@ -74,15 +140,47 @@ std::vector<int> select_leaves(const parquet::SchemaDescriptor& schema, std::spa
   return leaf_indices;
 }
 
-arrow::Status consume_batches(const std::shared_ptr<ArrowFile>& file, std::span<const std::string_view> column_paths,
+struct ReadShape {
+  uint64_t batch_rows = kMaxBatchRows;
+  uint64_t max_bytes = 0;  // If each column chunk is one page.
+};
+
+ReadShape choose_read_shape(const parquet::FileMetaData& metadata, const std::vector<int>& leaf_indices) {
+  constexpr uint64_t kMaxChunkBytes = INT32_MAX;
+  ReadShape shape;
+  for (int group_index = 0; group_index < metadata.num_row_groups(); ++group_index) {
+    const auto group = metadata.RowGroup(group_index);
+    uint64_t stored_bytes = 0;
+    uint64_t decoded_bytes = 0;
+    for (const int leaf_index : leaf_indices) {
+      const auto chunk = group->ColumnChunk(leaf_index);
+      stored_bytes += std::min<uint64_t>(chunk->total_compressed_size(), kMaxChunkBytes);
+      decoded_bytes += std::min<uint64_t>(chunk->total_uncompressed_size(), kMaxChunkBytes);
+    }
+    const uint64_t row_bytes = 1 + decoded_bytes / std::max<int64_t>(group->num_rows(), 1);
+    shape.batch_rows = std::min(shape.batch_rows, 1 + kBatchBytes / row_bytes);
+    // A dictionary page is copied once more.
+    shape.max_bytes = std::max(shape.max_bytes, stored_bytes + 2 * decoded_bytes);
+  }
+  return shape;
+}
+
+arrow::Status consume_batches(const std::shared_ptr<ArrowFile>& file, ChargedPool& pool,
+                              std::span<const std::string_view> column_paths,
                               const std::function<void(const arrow::RecordBatch&)>& consume) {
+  parquet::ReaderProperties file_properties(&pool);
+  file_properties.enable_buffered_stream();
+  file_properties.set_buffer_size(kStreamBufferBytes);
+  parquet::arrow::FileReaderBuilder builder;
+  ARROW_RETURN_NOT_OK(builder.Open(file, file_properties));
+  const std::shared_ptr<parquet::FileMetaData> metadata = builder.raw_reader()->metadata();
+  const std::vector<int> leaf_indices = select_leaves(*metadata->schema(), column_paths);
+  const ReadShape shape = choose_read_shape(*metadata, leaf_indices);
+  pool.set_max_bytes(shape.max_bytes);
   parquet::ArrowReaderProperties properties(/*use_threads=*/false);
   properties.set_pre_buffer(false);
-  properties.set_batch_size(4096);
-  parquet::arrow::FileReaderBuilder builder;
-  ARROW_RETURN_NOT_OK(builder.Open(file));
-  ARROW_ASSIGN_OR_RAISE(const auto reader, builder.properties(properties)->Build());
-  const std::vector<int> leaf_indices = select_leaves(*reader->parquet_reader()->metadata()->schema(), column_paths);
+  properties.set_batch_size(static_cast<int64_t>(shape.batch_rows));
+  ARROW_ASSIGN_OR_RAISE(const auto reader, builder.memory_pool(&pool)->properties(properties)->Build());
   for (int group = 0; group < reader->num_row_groups(); ++group) {
     ARROW_ASSIGN_OR_RAISE(const auto batches, reader->GetRecordBatchReader({group}, leaf_indices));
     for (const auto& batch : *batches) {
@@ -189,16 +287,18 @@ std::unique_ptr<FileReader> open_table_file(const InputStorage& storage, const s
 }
 
 void read_record_batches(const FileReader& reader, std::span<const std::string_view> column_paths,
+                         const ChargeResizer& resize_charge,
                          const std::function<void(const arrow::RecordBatch&)>& consume) {
   reader.run_with_version_check([&] {
-    const auto file = std::make_shared<ArrowFile>(reader);
+    ErrorRecorder errors;
+    ChargedPool pool(resize_charge, errors);
     arrow::Status status;
     try {
-      status = consume_batches(file, column_paths, consume);
+      status = consume_batches(std::make_shared<ArrowFile>(reader, pool, errors), pool, column_paths, consume);
     } catch (const parquet::ParquetException& exception) {
       status = arrow::Status::Invalid(exception.what());
     }
-    file->rethrow_error();
+    errors.rethrow_error();
     if (!status.ok()) reader.throw_invalid("it is not valid Parquet: " + status.message());
   });
 }

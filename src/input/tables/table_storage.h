@@ -40,9 +40,15 @@ std::optional<FileStatus> find_table_file_status(const InputStorage& storage, co
 // Returns null if the file is absent.
 std::unique_ptr<FileReader> open_table_file(const InputStorage& storage, const std::string& uri);
 
+// Called before a reader's memory grows, which it may forbid by throwing, and after it shrinks. The reader expects to
+// need at most `max_bytes`.
+using ChargeResizer = std::function<void(uint64_t old_bytes, uint64_t new_bytes, uint64_t max_bytes)>;
+
 // Passes the rows of a Parquet file to `consume` in order. A batch has only the leaves at or below those of
-// `column_paths`, such as "add.path", that the file has. Throws kRefused for a corrupt file.
+// `column_paths`, such as "add.path", that the file has. Holds the footer, and one page of each leaf. Throws kRefused
+// for a corrupt file.
 void read_record_batches(const FileReader& reader, std::span<const std::string_view> column_paths,
+                         const ChargeResizer& resize_charge,
                          const std::function<void(const arrow::RecordBatch&)>& consume);
 
 }  // namespace exactsplit

@@ -18,26 +18,33 @@ constexpr ByteView kVector =
     "\0\0\0\0\x3A\x30\0\0\x01\0\0\0\0\0\x02\0\x10\0\0\0\x03\0\x04\0\x07\0"
     "\x01\0\0\0\x3B\x30\0\0\x01\0\0\x63\0\x01\0\0\0\x63\0"sv;
 
+DeletedRows decode_vector(ByteView vector, uint64_t expected_count) {
+  FileListMemory list_memory;
+  TableMemory memory(list_memory, 0, 0);
+  return decode_deletion_vector(vector, expected_count, "a.bin", memory);
+}
+
 TEST(DeletionVectorTest, DecodesArrayAndRunContainers) {
-  EXPECT_EQ(decode_deletion_vector(kVector, 103, "a.bin").to_string(), "[3-4, 7, 4294967296-4294967395]");
+  RangeSet expected;
+  for (const Range run : {Range{3, 5}, Range{7, 8}, Range{4294967296, 4294967396}}) expected.insert(run);
+  EXPECT_EQ(decode_vector(kVector, 103).encode(), DeletedRows(expected).encode());
 }
 
 TEST(DeletionVectorTest, RefusesUnexpectedCardinality) {
-  EXPECT_THAT([] { decode_deletion_vector(kVector, 3, "a.bin"); },
+  EXPECT_THAT([] { decode_vector(kVector, 3); },
               ThrowsMessage<Error>(HasSubstr("\"a.bin\": cardinality=103, expected 3")));
 }
 
 TEST(DeletionVectorTest, RefusesEveryTruncation) {
   for (size_t size = 0; size < kVector.size(); ++size) {
-    EXPECT_THROW(decode_deletion_vector(kVector.substr(0, size), 103, "a.bin"), Error) << size;
+    EXPECT_THROW(decode_vector(kVector.substr(0, size), 103), Error) << size;
   }
 }
 
 TEST(DeletionVectorTest, RefusesUnsortedPositions) {
   Bytes vector(kVector);
   vector[vector.find('\x07')] = 1;
-  EXPECT_THAT([&] { decode_deletion_vector(vector, 103, "a.bin"); },
-              ThrowsMessage<Error>(HasSubstr("not a valid Roaring bitmap")));
+  EXPECT_THAT([&] { decode_vector(vector, 103); }, ThrowsMessage<Error>(HasSubstr("not a valid Roaring bitmap")));
 }
 
 TEST(DeletionVectorTest, RefusesFrameWithAnyChangedByte) {

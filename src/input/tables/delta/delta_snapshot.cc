@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <atomic>
+#include <climits>
 
 #include "common/canonical_json.h"
 #include "common/io_task_runner.h"
+#include "input/tables/deletion_vector.h"
 #include "input/tables/delta/delta_schema.h"
 #include "input/tables/delta/log_actions.h"
 #include "input/tables/delta/log_segment.h"
@@ -26,8 +28,8 @@ struct AbsentFileError : std::exception {
 constexpr uint64_t kCommitPrefixBytes = uint64_t{128} << 10;
 
 // The file list that follows a replay needs several times its memory, so a refusal names that.
-void reserve_state(FileListMemory& memory, uint64_t size_bytes, uint64_t file_count) {
-  memory.reserve_bytes(size_bytes, size_bytes + file_count * estimate_file_memory(""));
+void reserve_state(FileListMemory& memory, uint64_t size_bytes, uint64_t file_count, uint64_t max_added_bytes = 0) {
+  memory.reserve_bytes(size_bytes, size_bytes + max_added_bytes + file_count * estimate_file_memory(""));
 }
 
 void apply_checkpoint_file(const InputStorage& storage, const std::string& uri, LogState& state,
@@ -35,16 +37,21 @@ void apply_checkpoint_file(const InputStorage& storage, const std::string& uri, 
   const std::unique_ptr<FileReader> reader = open_table_file(storage, uri);
   if (!reader) throw AbsentFileError(uri);
   uint64_t buffer_bytes = 0;
+  uint64_t max_buffer_bytes = 0;
   const auto reserve_bytes = [&](uint64_t size_bytes) {
     buffer_bytes = size_bytes;
-    reserve_state(memory, state.file_bytes + buffer_bytes, state.files.size());
+    reserve_state(memory, state.file_bytes + buffer_bytes, state.files.size(), max_buffer_bytes);
   };
   const auto apply_action = [&](const nlohmann::json& action) {
     if (!action.contains("remove")) state.apply_action(action, uri);
     reserve_bytes(buffer_bytes);
   };
-  if (!uri.ends_with(".json")) return read_parquet_actions(*reader, apply_action);
-  read_json_actions(*reader, {}, reserve_bytes, apply_action);
+  if (uri.ends_with(".json")) return read_json_actions(*reader, {}, reserve_bytes, apply_action);
+  const auto resize_charge = [&](uint64_t /*old_bytes*/, uint64_t new_bytes, uint64_t max_bytes) {
+    max_buffer_bytes = max_bytes;
+    if (new_bytes > std::exchange(buffer_bytes, new_bytes)) reserve_bytes(new_bytes);
+  };
+  read_parquet_actions(*reader, resize_charge, apply_action);
 }
 
 struct OpenCommit {
@@ -92,7 +99,7 @@ void apply_commits(const InputStorage& storage, Range versions, LogState& state,
 }
 
 TableDataFile convert_file(const InputStorage& storage, const std::string& table_uri, const DeltaSchema& schema,
-                           const std::string& uri, const AddedFile& added) {
+                           const std::string& uri, const AddedFile& added, TableMemory& memory) {
   TableDataFile file{.uri = uri, .stored_row_count = added.stored_row_count};
   for (const DeltaPartitionColumn& column : schema.partition_columns) {
     const auto value = std::ranges::find_if(added.partition_values, [&](const auto& entry) {
@@ -103,7 +110,7 @@ TableDataFile convert_file(const InputStorage& storage, const std::string& table
                                                        : parse_partition_value(schema, column, value->second)});
   }
   if (!added.deletion_vector) return file;
-  std::optional<DeletedRows> deleted_rows = read_deleted_rows(storage, table_uri, *added.deletion_vector);
+  std::optional<DeletedRows> deleted_rows = read_deleted_rows(storage, table_uri, *added.deletion_vector, memory);
   if (!deleted_rows) throw AbsentFileError(added.deletion_vector->find_uri(table_uri).value_or(""));
   file.deleted_rows = std::move(*deleted_rows);
   return file;
@@ -119,16 +126,20 @@ TableSnapshot replay_log(const InputStorage& storage, const std::string& table_u
   if (state.protocol.is_null() || state.metadata.is_null()) throw_refused("its log has no protocol or no metaData");
   DeltaSchema schema = parse_delta_schema(state.protocol, state.metadata);
   std::vector<std::pair<const std::string*, const AddedFile*>> added_files;
+  uint64_t max_added_bytes = 0;
   for (const auto& [key, file] : state.files) {
+    max_added_bytes += estimate_any_file_memory(key.first);
+    if (const auto& vector = file.deletion_vector)
+      max_added_bytes += estimate_max_deleted_memory(vector->row_count, CHAR_BIT * vector->size_bytes);
     if (!added_files.empty() && *added_files.back().first == key.first)
       throw_refused("its log adds the file {} with two deletion vectors", quote_text(key.first));
     added_files.emplace_back(&key.first, &file);
   }
   std::vector<TableDataFile> files(added_files.size());
-  std::atomic<uint64_t> size_bytes = state.file_bytes;
+  TableMemory table_memory(memory, state.file_bytes, max_added_bytes);
   IoTaskRunner().run_parallel(files.size(), [&](size_t index) {
-    files[index] = convert_file(storage, table_uri, schema, *added_files[index].first, *added_files[index].second);
-    reserve_state(memory, size_bytes += files[index].deleted_rows.get_memory_bytes(), files.size());
+    files[index] =
+        convert_file(storage, table_uri, schema, *added_files[index].first, *added_files[index].second, table_memory);
   });
   return {{TableFormat::kDelta, {.version = segment.version}, std::move(schema.columns)},
           std::move(files),

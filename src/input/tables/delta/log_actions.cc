@@ -8,7 +8,6 @@
 #include <nlohmann/json.hpp>
 
 #include "common/canonical_json.h"
-#include "input/tables/table_storage.h"
 #include "model/json_field.h"
 
 namespace exactsplit {
@@ -108,8 +107,8 @@ void read_json_actions(const FileReader& reader, Bytes prefix, const std::functi
   parse_json_actions(text, reader.get_uri(), consume, line_number);
 }
 
-void read_parquet_actions(const FileReader& reader, const ActionConsumer& consume) {
-  read_record_batches(reader, kCheckpointColumns, [&](const arrow::RecordBatch& batch) {
+void read_parquet_actions(const FileReader& reader, const ChargeResizer& resize_charge, const ActionConsumer& consume) {
+  read_record_batches(reader, kCheckpointColumns, resize_charge, [&](const arrow::RecordBatch& batch) {
     for (int index = 0; index < batch.num_columns(); ++index) {
       const std::shared_ptr<arrow::Array> column = batch.column(index);
       for (int64_t row = 0; row < batch.num_rows(); ++row) {

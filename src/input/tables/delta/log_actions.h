@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "input/io/file_reader.h"
+#include "input/tables/table_storage.h"
 
 // The two encodings of the actions of a Delta log. Both functions throw kRefused for a corrupt file.
 namespace exactsplit {
@@ -23,6 +24,6 @@ void read_json_actions(const FileReader& reader, Bytes prefix, const std::functi
                        const ActionConsumer& consume);
 
 // Reads a checkpoint or a sidecar, and only the actions and members that determine the rows. Omits null members.
-void read_parquet_actions(const FileReader& reader, const ActionConsumer& consume);
+void read_parquet_actions(const FileReader& reader, const ChargeResizer& resize_charge, const ActionConsumer& consume);
 
 }  // namespace exactsplit

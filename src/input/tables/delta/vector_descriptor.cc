@@ -58,22 +58,25 @@ VectorDescriptor parse_vector_descriptor(const JsonField& field) {
 }
 
 std::optional<DeletedRows> read_deleted_rows(const InputStorage& storage, const std::string& table_uri,
-                                             const VectorDescriptor& descriptor) {
+                                             const VectorDescriptor& descriptor, TableMemory& memory) {
   const std::optional<std::string> uri = descriptor.find_uri(table_uri);
   if (!uri) {
     const Bytes padded = decode_z85(descriptor.path_or_content);
-    return DeletedRows(
-        decode_deletion_vector(ByteView(padded).substr(0, descriptor.size_bytes), descriptor.row_count, table_uri));
+    return decode_deletion_vector(ByteView(padded).substr(0, descriptor.size_bytes), descriptor.row_count, table_uri,
+                                  memory);
   }
   const std::unique_ptr<FileReader> reader = open_table_file(storage, *uri);
   if (!reader) return std::nullopt;
   if (descriptor.size_bytes > reader->get_size())
     reader->throw_invalid(
         fmt::format("it is truncated: expected a deletion vector of {} bytes", descriptor.size_bytes));
+  memory.resize_charge(0, estimate_vector_memory(descriptor.size_bytes));
   // The first vector follows the file's version byte.
   const Bytes frame =
       reader->read_bytes(descriptor.offset.value_or(1), descriptor.size_bytes + kDeletionVectorFrameSize);
-  return DeletedRows(decode_deletion_vector(unframe_deletion_vector(frame, *uri), descriptor.row_count, *uri));
+  DeletedRows rows = decode_deletion_vector(unframe_deletion_vector(frame, *uri), descriptor.row_count, *uri, memory);
+  memory.resize_charge(estimate_vector_memory(descriptor.size_bytes), 0);
+  return rows;
 }
 
 }  // namespace exactsplit

@@ -6,6 +6,7 @@
 
 #include "input/inventory/deleted_rows.h"
 #include "input/io/input_storage.h"
+#include "input/tables/table_memory.h"
 
 namespace exactsplit {
 
@@ -28,8 +29,8 @@ struct VectorDescriptor {
 // All functions throw kRefused for an invalid descriptor or vector.
 VectorDescriptor parse_vector_descriptor(const JsonField& field);
 
-// Returns nothing if the vector's file is absent. Thread-safe.
+// Returns nothing if the vector's file is absent. Charges `memory` as decode_deletion_vector does. Thread-safe.
 std::optional<DeletedRows> read_deleted_rows(const InputStorage& storage, const std::string& table_uri,
-                                             const VectorDescriptor& descriptor);
+                                             const VectorDescriptor& descriptor, TableMemory& memory);
 
 }  // namespace exactsplit

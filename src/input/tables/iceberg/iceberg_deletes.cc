@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -71,10 +72,28 @@ std::string_view get_path(const arrow::Array& paths, int64_t row) {
   }
 }
 
+uint64_t count_rows(const std::vector<IcebergEntry>& entries, IcebergContent content) {
+  constexpr uint64_t kMaxRowCount = uint64_t{1} << 48;  // The counts are unchecked.
+  uint64_t row_count = 0;
+  for (const IcebergEntry& entry : entries) {
+    if (entry.content == content) row_count = std::min(kMaxRowCount, row_count + entry.record_count);
+  }
+  return row_count;
+}
+
+// A container covers 2^16 rows, with one bit for each row or with a growing array of its 16-bit positions.
+uint64_t estimate_bitmap_memory(uint64_t deleted_count, uint64_t row_count) {
+  constexpr uint64_t kBytesPerContainer = 128;
+  constexpr uint64_t kBytesPerPosition = 4;
+  return kBytesPerContainer * std::min(deleted_count, row_count >> 16) +
+         std::min(kBytesPerPosition * deleted_count, row_count / CHAR_BIT);
+}
+
 class DeleteReader {
  public:
-  DeleteReader(const IcebergFiles& files, const std::vector<IcebergEntry>& data_files)
+  DeleteReader(const IcebergFiles& files, const std::vector<IcebergEntry>& data_files, TableMemory& memory)
       : files_(files),
+        memory_(memory),
         data_files_(data_files),
         has_vector_(data_files.size()),
         positions_(data_files.size()),
@@ -107,17 +126,19 @@ class DeleteReader {
           throw_refused("a deletion vector ends at offset={}, but the file has {} bytes",
                         vector.vector_offset + vector.size_bytes, reader.get_size());
         }
+        memory_.resize_charge(0, estimate_vector_memory(vector.size_bytes));
         if (vector.vector_offset + vector.size_bytes > buffer_offset + buffer.size() || buffer.empty()) {
           buffer_offset = vector.vector_offset;
           buffer = reader.read_bytes(
               buffer_offset, std::min(std::max(vector.size_bytes, kVectorReadSize), reader.get_size() - buffer_offset));
         }
         const ByteView frame = ByteView(buffer).substr(vector.vector_offset - buffer_offset, vector.size_bytes);
-        const RangeSet positions = decode_deletion_vector(unframe_deletion_vector(frame, reader.get_uri()),
-                                                          vector.record_count, reader.get_uri());
+        DeletedRows rows = decode_deletion_vector(unframe_deletion_vector(frame, reader.get_uri()), vector.record_count,
+                                                  reader.get_uri(), memory_);
+        memory_.resize_charge(estimate_vector_memory(vector.size_bytes), 0);
         const size_t index = find_target(vector, vector.referenced_path).value();
-        if (!positions.empty()) check_position(index, static_cast<int64_t>(positions.get_ranges().back().end - 1));
-        deleted_rows_[index] = DeletedRows(positions);
+        if (!rows.empty()) check_position(index, static_cast<int64_t>(rows.get_end_index() - 1));
+        deleted_rows_[index] = std::move(rows);
       }
     });
   }
@@ -127,7 +148,8 @@ class DeleteReader {
     files_.read_file(entry.path, [&](const FileReader& reader) {
       if (!entry.is_parquet) throw_refused("position deletes are supported only in Parquet; compact the table");
       uint64_t row_count = 0;
-      read_record_batches(reader, kPositionDeleteColumns, [&](const arrow::RecordBatch& batch) {
+      const auto resize_charge = std::bind_front(&TableMemory::resize_charge, &memory_);
+      read_record_batches(reader, kPositionDeleteColumns, resize_charge, [&](const arrow::RecordBatch& batch) {
         add_positions(entry, batch);
         row_count += batch.num_rows();
       });
@@ -138,10 +160,7 @@ class DeleteReader {
   std::vector<DeletedRows> take_deleted_rows() {
     for (size_t index = 0; index < positions_.size(); ++index) {
       const auto bitmap = std::move(positions_[index]);
-      if (bitmap == nullptr) continue;
-      std::vector<uint64_t> positions(roaring64_bitmap_get_cardinality(bitmap.get()));
-      roaring64_bitmap_to_uint64_array(bitmap.get(), positions.data());
-      deleted_rows_[index] = DeletedRows(std::move(positions));
+      if (bitmap != nullptr) deleted_rows_[index] = convert_bitmap(*bitmap, memory_);
     }
     return std::move(deleted_rows_);
   }
@@ -188,6 +207,7 @@ class DeleteReader {
   }
 
   const IcebergFiles& files_;
+  TableMemory& memory_;
   const std::vector<IcebergEntry>& data_files_;
   std::vector<bool> has_vector_;
   std::mutex mutex_;  // Guards positions_.
@@ -198,12 +218,17 @@ class DeleteReader {
 }  // namespace
 
 std::vector<DeletedRows> read_deleted_rows(const IcebergFiles& files, const std::vector<IcebergEntry>& data_files,
-                                           std::vector<IcebergEntry> delete_files) {
+                                           std::vector<IcebergEntry> delete_files, FileListMemory& memory,
+                                           uint64_t held_bytes) {
   std::ranges::sort(delete_files, {}, [](const IcebergEntry& entry) {
     return std::tie(entry.content, entry.path, entry.vector_offset, entry.sequence_number);
   });
   check_no_equality_deletes(files, data_files, delete_files);
-  DeleteReader reader(files, data_files);
+  const uint64_t row_count = count_rows(data_files, IcebergContent::kData);
+  const uint64_t max_deleted_count = count_rows(delete_files, IcebergContent::kPositionDeletes) +
+                                     count_rows(delete_files, IcebergContent::kDeletionVector);
+  TableMemory table_memory(memory, held_bytes, estimate_max_deleted_memory(max_deleted_count, row_count));
+  DeleteReader reader(files, data_files, table_memory);
   std::erase_if(delete_files, [&](const IcebergEntry& entry) {
     return entry.content == IcebergContent::kEqualityDeletes ||
            (entry.content == IcebergContent::kDeletionVector && !reader.register_vector(entry));
@@ -211,6 +236,8 @@ std::vector<DeletedRows> read_deleted_rows(const IcebergFiles& files, const std:
   std::erase_if(delete_files, [&](const IcebergEntry& entry) {
     return entry.content == IcebergContent::kPositionDeletes && !reader.may_apply(entry);
   });
+  table_memory.resize_charge(
+      0, estimate_bitmap_memory(count_rows(delete_files, IcebergContent::kPositionDeletes), row_count));
   // Each task reads one file.
   std::vector<std::span<const IcebergEntry>> tasks;
   for (const IcebergEntry& entry : delete_files) {

@@ -22,13 +22,12 @@ constexpr uint64_t kMaxEstimateBytes = uint64_t{1} << 40;
 struct LiveEntries {
   std::vector<IcebergEntry> data_files;  // Sorted by path.
   std::vector<IcebergEntry> delete_files;
+  uint64_t size_bytes = 0;
 };
 
-// Deleted rows take about as much memory as their files have bytes.
 uint64_t estimate_entry_memory(const IcebergEntry& entry) {
   if (entry.content == IcebergContent::kData) return estimate_any_file_memory(entry.path);
-  const uint64_t row_bytes = entry.content == IcebergContent::kEqualityDeletes ? 0 : entry.size_bytes;
-  return 2 * sizeof(entry) + entry.path.size() + entry.referenced_path.size() + std::min(row_bytes, kMaxEstimateBytes);
+  return 2 * sizeof(entry) + entry.path.size() + entry.referenced_path.size();
 }
 
 // Frees the metadata, which may be far larger than both results.
@@ -55,11 +54,10 @@ LiveEntries read_live_entries(const IcebergScan& scan, const IcebergFiles& files
   double expected_count = 0;
   for (const IcebergManifest& manifest : manifests) expected_count += static_cast<double>(manifest.min_entry_count);
   LiveEntries entries;
-  uint64_t size_bytes = 0;
   std::mutex mutex;
   const auto add_entry = [&](IcebergEntry entry) {
     const std::scoped_lock lock(mutex);
-    size_bytes += estimate_entry_memory(entry);
+    const uint64_t size_bytes = entries.size_bytes += estimate_entry_memory(entry);
     if (!memory.try_reserve(size_bytes)) {
       const auto count = static_cast<double>(entries.data_files.size() + entries.delete_files.size() + 1);
       const double expected_bytes = static_cast<double>(size_bytes) * expected_count / count;
@@ -81,14 +79,15 @@ LiveEntries read_live_entries(const IcebergScan& scan, const IcebergFiles& files
 TableSnapshot resolve_iceberg_snapshot(const InputStorage& storage, const std::string& uri,
                                        const SnapshotRequest& request, FileListMemory& memory) {
   auto [scan, files] = select_scan(storage, uri, request, memory);
-  auto [data_files, delete_files] = read_live_entries(scan, files, memory);
+  auto [data_files, delete_files, entry_bytes] = read_live_entries(scan, files, memory);
   if (const auto file = std::ranges::adjacent_find(data_files, {}, &IcebergEntry::path); file != data_files.end()) {
     files.throw_invalid(fmt::format("{} lists the data file {} twice", describe_snapshot(scan.description.snapshot),
                                     quote_text(file->path)));
   }
   TableSnapshot snapshot{.description = std::move(scan.description),
                          .may_have_earlier_deletes = scan.may_have_had_delete_files || !delete_files.empty()};
-  std::vector<DeletedRows> deleted_rows = read_deleted_rows(files, data_files, std::move(delete_files));
+  std::vector<DeletedRows> deleted_rows =
+      read_deleted_rows(files, data_files, std::move(delete_files), memory, entry_bytes);
   snapshot.files.reserve(data_files.size());
   for (size_t index = 0; index < data_files.size(); ++index) {
     IcebergEntry entry = std::move(data_files[index]);
