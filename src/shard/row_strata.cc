@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "cache/cache.h"
+#include "common/canonical_json.h"
 #include "input/dataset.h"
 #include "model/job.h"
 #include "shard/piece_cache.h"
@@ -13,6 +14,8 @@
 
 namespace exactsplit {
 namespace {
+
+constexpr size_t kMaxStratumBytes = size_t{16} << 10;
 
 // Each row's value is its stratum's index among those of the piece's encoded StrataSummary. It is meaningless with more
 // than kMaxStratumCount strata.
@@ -35,11 +38,19 @@ std::vector<uint32_t> list_summarized_codes(const TextColumn& column, std::span<
   return codes;
 }
 
-PieceData encode_strata(const Settings& settings, const TextColumn& column, std::span<const uint8_t> classes) {
-  StrataSummary summary{settings.get_class_count()};
+void check_stratum_length(const Job& job, std::string_view text) {
+  if (text.size() <= kMaxStratumBytes || job.input.is_replay_before_release_07()) return;
+  throw_invalid_input(
+      "cannot validate the input: column {} of treatment.strata has a value of more than {} bytes; shorten its values",
+      quote_text(job.settings.treatment.strata.value()), kMaxStratumBytes);
+}
+
+PieceData encode_strata(const Job& job, const TextColumn& column, std::span<const uint8_t> classes) {
+  StrataSummary summary{job.settings.get_class_count()};
   std::vector<char> code_indices(column.texts.size());
   std::vector<uint64_t*> code_counts(column.texts.size());
   for (const uint32_t code : list_summarized_codes(column, classes)) {
+    check_stratum_length(job, column.texts[code]);
     code_indices[code] = static_cast<char>(summary.counts.size());
     code_counts[code] = summary.counts.try_emplace(column.texts[code], summary.class_count).first->second.data();
   }
@@ -62,8 +73,8 @@ std::shared_ptr<const StrataPieces> get_pieces(const JobContext& context, RowRan
     const auto pieces = std::make_shared<const StrataPieces>(
         read_pieces(context, "piece_strata/" + rules, {&column_name, 1}, shard, [&](RowRange rows) {
           const auto classes = std::span(*shard_classes).subspan(rows.begin - shard.begin, rows.size());
-          return encode_strata(settings, context.dataset->read_texts(column_name, rows, ignore_filtered_rows(classes)),
-                               classes);
+          return encode_strata(*context.job,
+                               context.dataset->read_texts(column_name, rows, ignore_filtered_rows(classes)), classes);
         }));
     uint64_t size_bytes = shard.size();
     for (const PieceData& piece : *pieces) size_bytes += sizeof(piece) + piece.summary.size();
@@ -93,6 +104,8 @@ Bytes summarize_row_strata(const JobContext& context, RowRange shard) {
   StrataSummary summary{context.job->settings.get_class_count()};
   const std::shared_ptr<const StrataPieces> pieces = get_pieces(context, shard);
   for (const PieceData& piece : *pieces) summary.add_encoded_summary(piece.summary);
+  // A replay may have cached the pieces.
+  for (const std::string& text : std::views::keys(summary.counts)) check_stratum_length(*context.job, text);
   return summary.encode_summary();
 }
 

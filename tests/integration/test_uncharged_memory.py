@@ -1,4 +1,4 @@
-"""Known bugs: memory that no reservation covers takes a worker beyond --memory-limit."""
+"""Scratch memory, metadata and repeated texts stay within --memory-limit, or the job names a sufficient one."""
 
 import json
 import shutil
@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from delta_logs import TYPE_NAMES, DeltaLog, create_metadata
-from deployment import Deployment
+from deployment import Deployment, replace_input
 from support.jobs import create_job, create_table
 from test_input_memory import create_parquet_job, create_texts
 from worker_usage import assert_job_fits
@@ -20,7 +20,6 @@ def deployment(tmp_path):
         yield deployment
 
 
-@pytest.mark.xfail(strict=False, reason="each thread keeps 2 bytes for each column and summed row of a shard")
 def test_sums_of_amounts_are_charged(deployment):
     deployment.thread_count = 4
     job = deployment.generate_job("--job-only", "--treatments", 8, row_count=100_000, feature_count=64)
@@ -32,7 +31,6 @@ def test_sums_of_amounts_are_charged(deployment):
     assert_job_fits(deployment, 512, job)
 
 
-@pytest.mark.xfail(strict=True, reason="each node of the policy repeats its stratum's text")
 def test_texts_of_strata_are_charged(deployment):
     row_count, stratum_count, text_length = 100_000, 64, 10_000
     random = np.random.default_rng(1)
@@ -50,7 +48,34 @@ def test_texts_of_strata_are_charged(deployment):
     assert_job_fits(deployment, 128, create_parquet_job(deployment, columns, members, store_schema=False))
 
 
-@pytest.mark.xfail(strict=False, reason="the reservation for a footer does not grow with its size")
+def test_categories_of_splits_are_charged(deployment):
+    row_count, column_count, text_length = 100_000, 12, 16_000
+    random = np.random.default_rng(1)
+    texts = create_texts(np.arange(2), text_length)
+    columns = {
+        f"c{index}": pa.DictionaryArray.from_arrays(random.integers(0, 2, row_count, "int32"), texts)
+        for index in range(column_count)
+    }
+    members = {"features": list(columns), "categorical": list(columns), "tree": {"max_depth": 12, "min_leaf_rows": 1}}
+    columns["y"] = random.integers(0, 2, row_count)
+    assert_job_fits(deployment, 128, create_parquet_job(deployment, columns, members, store_schema=False))
+
+
+@pytest.mark.parametrize("is_stratum", [False, True])
+@pytest.mark.parametrize(("length", "expected_state"), [(16_384, "succeeded"), (16_385, "refused")])
+def test_length_of_stratum_and_category_is_limited(deployment, is_stratum, length, expected_state):
+    columns = {"x": np.arange(40), "offer": np.arange(40) // 2 % 2, "text": create_texts(np.zeros(40, int), length)}
+    treatment = {"column": "offer", "values": [0, 1], "strata": "text"}
+    members = {"features": ["x"], "treatment": treatment, "min_treatment_rows": 1}
+    job = create_parquet_job(deployment, columns, members if is_stratum else {"categorical": ["text"]})
+    worker = deployment.start_worker()
+    # A replay of an earlier release's bundle has no such limit, and its cached data must not exempt the job.
+    worker.run_job(replace_input(job, replay=True, reader_version=5))
+    status = worker.wait_for_outcome(worker.submit_job(job))
+    assert status["state"] == expected_state
+    assert expected_state == "succeeded" or "has a value of more than 16384 bytes" in status["error"]
+
+
 def test_parquet_footer_is_charged(deployment, tmp_path):
     row_count, row_group_size = 2000, 12
     columns = {f"x{index}": np.arange(row_count, dtype="int16") for index in range(2000)}
@@ -75,7 +100,6 @@ def write_checkpoint(log, actions):
     pq.write_table(pa.Table.from_pylist(actions, pa.schema(schema)), path, write_batch_size=16)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing is reserved for the statistics of a checkpoint")
 def test_delta_checkpoint_is_charged(deployment, tmp_path):
     names = [f"added_{index}" for index in range(1000)]
     log = DeltaLog(tmp_path / "table")

@@ -11,6 +11,8 @@
 namespace exactsplit {
 namespace {
 
+constexpr size_t kMaxCategoryBytes = size_t{16} << 10;
+
 using Categories = std::vector<ByteView>;
 
 Bytes encode_categories(const Categories& categories) {
@@ -47,6 +49,7 @@ class CategoricalFreezer : public ColumnFreezer {
     const std::vector<std::string> texts = read_shard_categories(
         context_, column_name_, shard, std::bind_front(&CategoricalFreezer::grow_reservation, this));
     check_category_count(texts.size());
+    for (const std::string& text : texts) check_category_length(text);
     Categories categories(texts.begin(), texts.end());
     std::ranges::sort(categories);
     return encode_categories(categories);
@@ -98,6 +101,14 @@ class CategoricalFreezer : public ColumnFreezer {
         "cannot freeze categorical column {:?}: it has more than {} distinct values; group its values, or remove it "
         "from `categorical` or `features`",
         column_name_, kMaxEdgeCount);
+  }
+
+  void check_category_length(std::string_view text) const {
+    if (text.size() <= kMaxCategoryBytes || context_.job->input.is_replay_before_release_07()) return;
+    throw_invalid_input(
+        "cannot freeze categorical column {:?}: it has a value of more than {} bytes; shorten its values, or remove it "
+        "from `categorical` and `features`",
+        column_name_, kMaxCategoryBytes);
   }
 
   const JobContext& context_;

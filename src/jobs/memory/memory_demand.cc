@@ -4,10 +4,10 @@
 
 #include "cache/cache.h"
 #include "cache/memory_limit.h"
+#include "common/canonical_json.h"
 #include "counting/statistic.h"
 #include "input/dataset.h"
 #include "input/paths/file_uri.h"
-#include "jobs/memory/policy_memory.h"
 #include "model/job.h"
 #include "model/json_memory.h"
 #include "step/program_traits.h"
@@ -55,8 +55,9 @@ uint64_t estimate_state_bytes(const JobSize& size, const MemoryDemand& demand) {
          (column_count - kUnchargedColumnCount) * kBytesPerColumn +
          estimate_category_memory(demand.category_count, demand.category_text_bytes) +
          std::max(estimate_histogram_bytes(size, demand), estimate_freeze_bytes(size, demand)) +
-         estimate_tree_memory(settings, size.row_count, demand.node_count) +
-         (demand.has_cutoffs ? estimate_cutoff_memory(settings, size.row_count, demand.node_count) : 0);
+         estimate_tree_memory(settings, size.row_count, demand.node_count, demand.text_sizes) +
+         (demand.has_cutoffs ? estimate_cutoff_memory(settings, size.row_count, demand.node_count, demand.text_sizes)
+                             : 0);
 }
 
 // Assumes that each unfrozen column gets as many edges or categories as it can have, and that an unfinished tree gets
@@ -65,6 +66,11 @@ MemoryDemand project_final_demand(const JobSize& size, MemoryDemand demand) {
   if (get_program_traits(size.kind).grows_policy && !demand.has_cutoffs) {
     demand.node_count = std::max(demand.node_count, compute_max_node_count(size.job.settings, size.row_count));
     demand.has_cutoffs = true;
+    // A text that has not been read may have this length.
+    if (demand.text_sizes.stratum_size == 0 && size.job.settings.treatment.strata)
+      demand.text_sizes.stratum_size = kAssumedCategoryBytes;
+    if (demand.unfrozen_categorical_count > 0)
+      demand.text_sizes.category_size = std::max(demand.text_sizes.category_size, kAssumedCategoryBytes);
   }
   if (demand.unfrozen_column_count == 0) return demand;
   demand.edge_count += demand.unfrozen_column_count * size.get_max_edge_count();
@@ -86,7 +92,13 @@ MemoryDemand create_column_demand(const std::string& kind, uint64_t column_count
   return {.unfrozen_column_count = column_count, .unfrozen_categorical_count = categorical_count};
 }
 
-void reserve_with_manifest(const JobContext& context, const Manifest& manifest, MemoryDemand demand) {
+void reserve_with_manifest(const JobContext& context, const Manifest& manifest, StratumSpan strata,
+                           MemoryDemand demand) {
+  for (const Stratum& stratum : strata) {
+    if (!stratum.text) continue;
+    demand.category_text_bytes += stratum.text->size();  // It has as many copies as a category.
+    demand.text_sizes.stratum_size = std::max(demand.text_sizes.stratum_size, quote_text(*stratum.text).size());
+  }
   for (const ManifestColumn* column : manifest.select_columns(context.job->columns)) demand.add_column(*column);
   reserve_job_memory(context, demand);
 }
@@ -98,6 +110,9 @@ void MemoryDemand::add_column(const ManifestColumn& column) {
   max_bin_count = std::max(max_bin_count, column.get_bin_count());
   category_count += column.categories.size();
   for (const std::string& category : column.categories) category_text_bytes += category.size();
+  const auto longest = std::ranges::max_element(column.categories, {}, &std::string::size);
+  if (longest != column.categories.end())
+    text_sizes.category_size = std::max(text_sizes.category_size, quote_text(*longest).size());
 }
 
 uint64_t estimate_category_memory(uint64_t category_count, uint64_t text_bytes) {
@@ -173,7 +188,7 @@ uint64_t estimate_bounded_state_bytes(const std::string& kind, const JobBounds& 
   const auto estimate_one_cutoff = [&](Scope scope) {
     Settings settings = bounds.job.settings;
     settings.cutoffs.at(0).scope = scope;
-    return estimate_cutoff_memory(settings, bounds.row_count, demand.node_count);
+    return estimate_cutoff_memory(settings, bounds.row_count, demand.node_count, demand.text_sizes);
   };
   return size_bytes + bounds.cutoff_count * estimate_one_cutoff(Scope::kGlobal) +
          bounds.leaf_cutoff_count * estimate_one_cutoff(Scope::kLeaf);
@@ -186,12 +201,13 @@ void reserve_job_memory(const JobContext& context, const MemoryDemand& demand) {
                                estimate_state_bytes(size, project_final_demand(size, demand)));
 }
 
-void reserve_tree_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count) {
-  reserve_with_manifest(context, manifest, {.node_count = node_count});
+void reserve_tree_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count, StratumSpan strata) {
+  reserve_with_manifest(context, manifest, strata, {.node_count = node_count});
 }
 
-void reserve_policy_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count) {
-  reserve_with_manifest(context, manifest, {.node_count = node_count, .has_cutoffs = true});
+void reserve_policy_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count,
+                           StratumSpan strata) {
+  reserve_with_manifest(context, manifest, strata, {.node_count = node_count, .has_cutoffs = true});
 }
 
 }  // namespace exactsplit

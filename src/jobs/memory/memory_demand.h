@@ -1,7 +1,9 @@
 #pragma once
 
+#include "jobs/memory/policy_memory.h"
 #include "model/job.h"
 #include "model/manifest.h"
+#include "scoring/stratum.h"
 #include "step/job_context.h"
 
 // A job's state is the memory that each of its workers needs however few rows it has: the parameters, the columns,
@@ -20,6 +22,7 @@ struct MemoryDemand {
   bool has_quantile_search = false;
   uint64_t node_count = 0;
   bool has_cutoffs = false;  // Whether the policy also has the cutoffs of those nodes.
+  PolicyTextSizes text_sizes;
 
   void add_column(const ManifestColumn& column);
 };
@@ -43,7 +46,7 @@ inline constexpr uint64_t kAssumedCategoryBytes = 40;
 uint64_t estimate_min_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
                                   uint64_t row_count);
 // Returns the greatest size that the state of a job can reach on any data of `row_count` rows, unless its categories
-// are longer than kAssumedCategoryBytes.
+// or strata are longer than kAssumedCategoryBytes.
 uint64_t estimate_max_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
                                   uint64_t row_count);
 // Returns the same if the categorical columns have few values, and the tree has at most 10 levels. `manifest_bytes` is
@@ -71,9 +74,11 @@ uint64_t estimate_bounded_state_bytes(const std::string& kind, const JobBounds& 
 // sufficient --memory-limit, if the state does not fit in this worker's cache.
 void reserve_job_memory(const JobContext& context, const MemoryDemand& demand);
 // Charges the manifest and `node_count` nodes. That also covers the search of their leaves, and adding the children.
-void reserve_tree_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count);
+void reserve_tree_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count,
+                         StratumSpan strata = {});
 // Charges the manifest and the whole policy of a finished tree.
-void reserve_policy_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count);
+void reserve_policy_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count,
+                           StratumSpan strata);
 
 // Returns the estimate_json_memory of policies above which no job fits in a cache of `cache_bytes`.
 uint64_t compute_max_policy_bytes(uint64_t cache_bytes);

@@ -163,7 +163,7 @@ class TrainProgram final : public StagedProgram {
   std::unique_ptr<Step> create_fixed_tree_step() {
     TreePointer roots = create_roots();
     reserve_tree_memory(context_, freezing_.get_manifest(),
-                        roots->size() + 2 * context_.job->settings.fixed_nodes.size());
+                        roots->size() + 2 * context_.job->settings.fixed_nodes.size(), strata_);
     fixed_tree_.emplace(source_, freezing_.get_manifest(), strata_, std::move(roots));
     return fixed_tree_->create_step(get_manifest_progress(context_));
   }
@@ -178,14 +178,14 @@ class TrainProgram final : public StagedProgram {
       for (const Stratum& stratum : strata_) stratum_counts.push_back(freezing_.get_stratum_counts().at(stratum.text));
       fingerprint_.emplace(source_, manifest, stratum_counts, stratum_sums_);
     }
-    reserve_tree_memory(context_, manifest, tree_->get_guess()->size());
+    reserve_tree_memory(context_, manifest, tree_->get_guess()->size(), strata_);
     if (std::unique_ptr<Step> step = tree_->create_preparation_step()) return step;
     return fingerprint_->extend_pass(tree_->create_pass(fingerprint_->get_column_sums()));
   }
 
   std::unique_ptr<Step> create_fraction_step(SearchScope scope) {
     if (!cutoffs_) {
-      reserve_policy_memory(context_, freezing_.get_manifest(), tree_->get_tree()->size());
+      reserve_policy_memory(context_, freezing_.get_manifest(), tree_->get_tree()->size(), strata_);
       cutoffs_.emplace(source_, freezing_.get_manifest(), strata_, tree_->get_tree());
     }
     return cutoffs_->create_fraction_step(scope, kTreeEndProgress);
