@@ -144,7 +144,7 @@ class Dataset::Implementation {
         pipeline_(cache),
         parquet_source_(files_, pipeline_, cache, task_runner, !job.input.is_unchecked_replay()),
         csv_source_(files_, pipeline_, job, settings, cache, task_runner),
-        synthetic_source_(*inventory_),
+        synthetic_source_(*inventory_, cache),
         partition_values_(select_partitioned_files(inventory), job.input.text_partitions, job.input.typed_partitions),
         column_order_(inventory_->column_order),
         input_columns_{.reader_version = inventory_->reader_version,

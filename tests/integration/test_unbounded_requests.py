@@ -1,4 +1,4 @@
-"""Known bugs: nothing limits the length of a path, the width of generated inputs, or one user's jobs."""
+"""Limits on the length and the number of paths, on the width of generated inputs, and on one user's jobs."""
 
 import contextlib
 import http.client
@@ -8,7 +8,7 @@ import select
 import pytest
 from deployment import Deployment, replace_input
 from users import create_user
-from worker_usage import assert_job_fits, read_peak_mib, wait_within_cpu_time
+from worker_usage import assert_job_fits, read_cpu_seconds, read_peak_mib, wait_within_cpu_time
 
 MAX_UNFINISHED_JOB_COUNT = 256
 
@@ -23,7 +23,6 @@ def create_job(*paths):
     return {"input": {"paths": list(paths)}, "label": {"column": "accepted"}, "features": ["f0000"], "tree": {}}
 
 
-@pytest.mark.xfail(strict=True, reason="the path before each parent component is copied")
 def test_path_with_many_parent_components_is_rejected_within_memory_limit(deployment, tmp_path):
     deployment.memory_limit = "96MiB"
     user = create_user(deployment, deployment.start_worker(), "alice", "analyst", [tmp_path / "data"])
@@ -32,7 +31,6 @@ def test_path_with_many_parent_components_is_rejected_within_memory_limit(deploy
     assert read_peak_mib(user) <= 96
 
 
-@pytest.mark.xfail(strict=True, reason="resolving a path takes quadratic time")
 def test_path_with_many_components_is_rejected_promptly(deployment, tmp_path):
     """After 60 s, the computation counts as a blocked system call, and all jobs on the directory get 503."""
     (directory := tmp_path / "data").mkdir()
@@ -45,7 +43,26 @@ def test_path_with_many_components_is_rejected_promptly(deployment, tmp_path):
         assert connection.getresponse().status < 500
 
 
-@pytest.mark.xfail(strict=True, reason="nothing is reserved for the column names of a generated input")
+def test_many_paths_with_parent_components_take_linear_time(deployment, tmp_path):
+    user = create_user(deployment, deployment.start_worker(), "alice", "analyst", [tmp_path])
+    paths = [f"{tmp_path}/{'a/' * 1500}{'../' * 1500}{index}" for index in range(100)]
+    start_seconds = read_cpu_seconds(user)
+    assert user.send_request("POST", "/v1/jobs", {"job": create_job(*paths, "/outside")}).status == 403
+    assert read_cpu_seconds(user) - start_seconds < 2
+
+
+@pytest.mark.parametrize("route", ["/v1/jobs", "/v1/inventories"])
+def test_length_and_number_of_paths_are_limited(deployment, route):
+    worker = deployment.start_worker()
+    for paths, expected_error in [
+        (["/" * 8193], "paths[0]: expected at most 8192 bytes, found 8193"),
+        ([f"/{index:x}" for index in range(500_001)], "paths: expected at most 500000 paths, found 500001"),
+    ]:
+        response = worker.send_request("POST", route, {"job": create_job(*paths)})
+        assert response.status == 400
+        assert expected_error in response.document["error"]
+
+
 def test_columns_of_synthetic_paths_are_charged(deployment):
     paths = [f"synthetic://loans?rows=100&features=10000&seed={seed}" for seed in range(300)]
     assert_job_fits(deployment, 96, create_job(*paths))

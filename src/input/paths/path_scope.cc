@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <climits>
 #include <optional>
 
 #include "common/canonical_json.h"
@@ -30,40 +31,71 @@ std::optional<std::string> find_normal_form(std::string_view uri) {
   return normal_form;
 }
 
-// Like weakly_canonical, but also follows a link whose target is absent. Returns "" for a cycle.
-std::string resolve_links(fs::path path) {
-  constexpr int kMaxLinkCount = 40;
-  for (int link_count = 0; link_count <= kMaxLinkCount; ++link_count) {
-    fs::path resolved;
-    bool has_link = false;
-    for (const fs::path& component : path) {
-      if (component.empty() || component == ".") continue;
-      if (!has_link && component == "..") {
-        resolved = resolved.parent_path();
-        continue;
-      }
-      std::error_code error;
-      const fs::path target = has_link ? fs::path() : fs::read_symlink(resolved / component, error);
-      has_link = has_link || !target.empty();
-      resolved /= target.empty() ? component : target;
-    }
-    if (!has_link) return resolved;
-    path = std::move(resolved);
+// Follows an absolute path one component after the other, in linear time.
+class PathWalker {
+ public:
+  // Unlike weakly_canonical, it also follows a link whose target is absent.
+  explicit PathWalker(bool follows_links) : follows_links_(follows_links) {}
+
+  // Returns the normal form of the components so far, or "" after a cycle of links.
+  [[nodiscard]] const std::string& get_location() const { return location_; }
+
+  void append_path(std::string_view path) {
+    for (const std::string_view component : split_path(path)) append_component(component);
   }
-  return "";
+
+  // Returns whether `is_allowed` accepts the location before each ".." component, and the last one. Whether such a path
+  // exists depends on all of them.
+  template <typename Predicate>
+  bool check_path(std::string_view path, const Predicate& is_allowed) {
+    for (const std::string_view component : split_path(path)) {
+      if (component == ".." && !is_allowed(location_)) return false;
+      append_component(component);
+    }
+    return is_allowed(location_);
+  }
+
+ private:
+  static constexpr int kMaxLinkCount = 40;
+
+  void append_component(std::string_view component) {
+    if (location_.empty()) return;
+    if (component == "..") {
+      if (location_.size() > 1) location_.resize(location_.rfind('/', location_.size() - 2) + 1);
+      if (location_.size() < absent_size_) absent_size_ = SIZE_MAX;
+      return;
+    }
+    const size_t parent_size = location_.size();
+    location_ += component;
+    const std::string target = read_link();
+    location_ += '/';
+    if (target.empty()) return;
+    location_.resize(++link_count_ > kMaxLinkCount ? 0 : target.starts_with('/') ? 1 : parent_size);
+    append_path(target);
+  }
+
+  std::string read_link() {
+    if (!follows_links_ || location_.size() >= std::min<size_t>(absent_size_, PATH_MAX)) return "";
+    std::error_code error;
+    std::string target = fs::read_symlink(location_, error);
+    if (error == std::errc::no_such_file_or_directory) absent_size_ = location_.size() + 1;
+    return target;
+  }
+
+  bool follows_links_;
+  std::string location_ = "/";
+  size_t absent_size_ = SIZE_MAX;  // Of the first part of location_ that does not exist.
+  int link_count_ = 0;
+};
+
+bool has_any_prefix(std::string_view normal_form, std::span<const std::string> prefixes) {
+  return std::ranges::any_of(prefixes, [&](const std::string& prefix) { return normal_form.starts_with(prefix); });
 }
 
-// Returns `uri`, and for an absolute path also its part before each ".." component. Whether such a path exists depends
-// on those directories, so they must be within the prefixes too.
-std::vector<std::string> list_traversed_paths(std::string_view uri) {
-  std::vector<std::string> paths{std::string(uri)};
-  if (!uri.starts_with('/')) return paths;
-  fs::path partial_path;
-  for (const fs::path& component : fs::path(uri)) {
-    if (component == "..") paths.push_back(partial_path);
-    partial_path /= component;
-  }
-  return paths;
+std::string resolve_links(const fs::path& path) {
+  PathWalker walker(/*follows_links=*/true);
+  walker.append_path(fs::absolute(path).native());
+  return walker.get_location();
 }
 
 bool is_on_file_system(std::string_view uri) { return uri.starts_with('/') || is_local_uri(uri); }
@@ -91,14 +123,11 @@ std::string normalize_prefix(std::string_view prefix) {
 }
 
 bool is_within_prefixes(std::string_view uri, std::span<const std::string> prefixes) {
-  return uri.find('\0') == std::string_view::npos &&
-         std::ranges::all_of(list_traversed_paths(uri), [&](const std::string& path) {
-           const auto normal_form =
-               find_normal_form(path.starts_with('/') ? fs::path(path).lexically_normal().string() : path);
-           return normal_form && std::ranges::any_of(prefixes, [&](const std::string& prefix) {
-                    return normal_form->starts_with(prefix);
-                  });
-         });
+  const auto is_allowed = [&](std::string_view normal_form) { return has_any_prefix(normal_form, prefixes); };
+  if (uri.starts_with('/'))
+    return uri.find('\0') == std::string_view::npos && PathWalker(/*follows_links=*/false).check_path(uri, is_allowed);
+  const std::optional<std::string> normal_form = find_normal_form(uri);
+  return normal_form && is_allowed(*normal_form);
 }
 
 void throw_outside_prefixes(std::string_view uri, std::string_view direction, std::span<const std::string> prefixes) {
@@ -155,9 +184,11 @@ bool PathScope::contains_uri(const std::string& uri, std::span<const std::string
   if (!is_on_file_system(uri) || (is_local_uri(uri) && data_directory_.empty()))
     return is_within_prefixes(uri, prefixes);
   if (uri.find('\0') != std::string::npos || (is_local_uri(uri) && !find_normal_form(uri))) return false;
-  return std::ranges::all_of(list_traversed_paths(uri), [&](const std::string& path) {
-    return contains_location(resolve_links(fs::absolute(resolve_file_path(path, data_directory_))), prefixes);
-  });
+  const auto is_allowed = [&](const std::string& location) {
+    return has_any_prefix(location, prefixes) || contains_location(location, prefixes);
+  };
+  if (is_local_uri(uri)) return is_allowed(resolve_links(resolve_file_path(uri, data_directory_)));
+  return PathWalker(/*follows_links=*/true).check_path(uri, is_allowed);
 }
 
 bool PathScope::contains_location(const std::string& location, std::span<const std::string> prefixes) const {
@@ -165,7 +196,7 @@ bool PathScope::contains_location(const std::string& location, std::span<const s
   if (is_within_prefixes(location, prefixes)) return true;
   if (data_directory_.empty()) return false;
   // Links in a prefix are not followed, or else one prefix within another could reach files outside that.
-  const auto root = find_normal_form(resolve_links(fs::absolute(data_directory_)));
+  const auto root = find_normal_form(resolve_links(data_directory_));
   const auto path = find_normal_form(location);
   return root && path && path->starts_with(*root) &&
          is_within_prefixes(std::string(kLocalScheme) + path->substr(root->size()), prefixes);

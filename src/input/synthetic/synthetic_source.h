@@ -1,31 +1,28 @@
 #pragma once
 
-#include <map>
+#include <memory>
 
-#include "input/cells/column_names.h"
+#include "cache/cache.h"
 #include "input/cells/column_source.h"
 #include "input/inventory/inventory.h"
 #include "input/synthetic/synthetic_table.h"
 
 namespace exactsplit {
 
-// Generates the columns of an inventory's synthetic:// files.
+// Generates the columns of an inventory's synthetic:// files. Their tables are in the cache.
 class SyntheticSource final : public ColumnSource {
  public:
-  explicit SyntheticSource(const Inventory& inventory);
+  // `inventory` and `cache` must outlive the object.
+  SyntheticSource(const Inventory& inventory, JobCache& cache);
 
   bool read_column(const FileSlice& slice, const ColumnRules& rules, ColumnSink& sink) override;
 
  private:
-  struct Generator {
-    explicit Generator(const std::string& uri)
-        : table(create_synthetic_table(parse_synthetic_uri(uri))), names(table->get_column_names()) {}
+  std::shared_ptr<const SyntheticTable> get_table(size_t file_index);
 
-    std::unique_ptr<const SyntheticTable> table;
-    ColumnNames names;
-  };
-
-  std::map<size_t, Generator> generators_by_file_index_;
+  const Inventory& inventory_;
+  JobCache& cache_;
+  std::shared_ptr<const SyntheticTable> only_table_;  // Of an inventory with one file.
 };
 
 }  // namespace exactsplit

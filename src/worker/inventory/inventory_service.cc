@@ -33,9 +33,22 @@ std::string get_inventory_key(const std::string& digest) {
       fmt::format("cannot find inventory={} in the store; create it with `exactsplit inventory`", digest));
 }
 
-void check_absolute_paths(const JobInput& input) {
+void check_paths(const JobInput& input) {
+  // Twice what the kernel accepts, so every file's URI fits.
+  constexpr size_t kMaxPathBytes = 8192;
+  constexpr size_t kMaxPathCount = 500'000;
+  // `verify` lists each file of a directory.
+  if (input.paths.size() > kMaxPathCount && !input.is_replay) {
+    throw_refused("invalid job at $.input.paths: expected at most {} paths, found {}; name directories or patterns",
+                  kMaxPathCount, input.paths.size());
+  }
   for (size_t index = 0; index < input.paths.size(); ++index) {
-    if (const std::string& path = input.paths[index]; !is_uri(path) && !path.starts_with('/')) {
+    const std::string& path = input.paths[index];
+    if (path.size() > kMaxPathBytes) {
+      throw_refused("invalid job at $.input.paths[{}]: expected at most {} bytes, found {}", index, kMaxPathBytes,
+                    path.size());
+    }
+    if (!is_uri(path) && !path.starts_with('/')) {
       throw_refused("invalid job at $.input.paths[{}]: expected an absolute path or a URI, found {}", index,
                     quote_text(path));
     }
@@ -70,7 +83,7 @@ InventoryService::InventoryService(Store& store, JobStore& job_store, ObjectRela
       inventories_(cache_bytes) {}
 
 void InventoryService::validate_input(const Job& job, FileListMemory& memory) {
-  check_absolute_paths(job.input);
+  check_paths(job.input);
   if (job.input.inventory) {
     // The caches outlive a restore of the store.
     if (!has_inventory(*job.input.inventory)) throw_not_found(*job.input.inventory);
@@ -213,7 +226,7 @@ std::shared_ptr<const Inventory> InventoryService::create_inventory(const nlohma
                                                                     const PathView* view,
                                                                     const std::optional<TableCommit>& s3_commit) {
   const JobInput input = parse_job(job_document).input;
-  check_absolute_paths(input);
+  check_paths(input);
   if (!input.expected_row_count && std::ranges::any_of(input.paths, is_local_uri)) {
     throw_refused(
         "invalid job at $.input.expected_row_count: it is required for local:// paths, because a worker that is down "
@@ -231,7 +244,7 @@ std::shared_ptr<const Inventory> InventoryService::create_viewed_inventory(const
                                                                            TaskRunner& task_runner,
                                                                            FileListMemory& memory) {
   const JobInput input = parse_job(job_document).input;
-  check_absolute_paths(input);
+  check_paths(input);
   const auto view = has_plain_paths(input) ? std::optional(file_inspector_.view_paths(input, memory)) : std::nullopt;
   auto inventory = create_inventory(job_document, task_runner, memory, view ? &*view : nullptr);
   record_content_use(store_, get_inventory_key(inventory->digest));
