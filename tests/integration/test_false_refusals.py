@@ -17,7 +17,6 @@ def export_bundle(deployment, worker, job):
     return bundle_path
 
 
-@pytest.mark.xfail(strict=False, reason="the request and its file list never fit together, which counts as busy")
 def test_verify_on_idle_worker_succeeds_or_names_sufficient_limit(tmp_path):
     directory = tmp_path / "data"
     directory.mkdir()

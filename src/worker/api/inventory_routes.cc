@@ -27,8 +27,9 @@ CrashingVersions load_crashing_versions(ApiContext& context, const std::string& 
   return find_crashing_versions(crashes, context.services.worker_directory.list_workers({}));
 }
 
-nlohmann::json build_inventory_summary(ApiContext& context, const nlohmann::json& job_document) {
-  FileListMemory memory = create_file_list_memory(context);
+nlohmann::json build_inventory_summary(ApiContext& context, const nlohmann::json& job_document,
+                                       uint64_t request_bytes) {
+  FileListMemory memory = create_file_list_memory(context, request_bytes);
   const std::shared_ptr<const Inventory> inventory = build_requested_inventory(context, job_document, memory);
   return {{"digest", inventory->digest}, {"file_count", inventory->files.size()}, {"row_count", inventory->row_count}};
 }
@@ -43,7 +44,9 @@ HttpResponse create_inventory(ApiContext& context, const HttpRequest& request) {
   const auto summary = std::make_shared<nlohmann::json>();
   try {
     run_unless_blocked(context, parse_job(*job).input,
-                       [&context, job, summary] { *summary = build_inventory_summary(context, *job); });
+                       [&context, job, summary, request_bytes = estimate_request_memory(request.body)] {
+                         *summary = build_inventory_summary(context, *job, request_bytes);
+                       });
   } catch (const BlockedInputError& error) {
     return create_early_error_response(error, error.blocked_call);
   }

@@ -78,6 +78,21 @@ std::shared_ptr<void> try_charge_unpooled_listing(uint64_t cache_bytes, uint64_t
   return total_bytes <= std::min(kMaxUnpooledListingBytes, cache_bytes / 4) ? charge : nullptr;
 }
 
+FileListMemory create_memory_beside_request(const ApiContext& context, uint64_t request_bytes,
+                                            FileListMemory::Reserver reserve) {
+  // The job of such a request also holds copies of its document.
+  constexpr uint64_t kRefusalMarginFactor = 2;
+  const uint64_t cache_bytes = compute_cache_bytes(context.options);
+  const uint64_t max_bytes = compute_max_committed_bytes(cache_bytes);
+  const uint64_t free_bytes = max_bytes - std::min(request_bytes, compute_max_state_bytes(cache_bytes));
+  // The peak of a list may take 15/16 of a cache. That of a small one may exceed free_bytes, which the process covers.
+  return {std::min(cache_bytes, free_bytes / 15 * 16),
+          [free_bytes, reserve = std::move(reserve)](uint64_t size_bytes) {
+            return reserve(std::min(size_bytes, free_bytes));
+          },
+          [request_bytes] { return kRefusalMarginFactor * request_bytes; }};
+}
+
 }  // namespace
 
 uint64_t compute_max_request_bytes(const ApiContext& context) {
@@ -164,17 +179,20 @@ std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body
   return reserve_request_memory(context, compute_document_bytes(context, body, copy_count));
 }
 
-FileListMemory create_file_list_memory(ApiContext& context) {
-  return {compute_cache_bytes(context.options),
-          [&context](uint64_t size_bytes) { return context.engine.try_reserve_request_memory(size_bytes); }};
+uint64_t estimate_request_memory(ByteView body) {
+  return body.size() + kDefaultBodyCopyCount * estimate_json_memory(body);
 }
 
-FileListMemory create_listing_memory(ApiContext& context) {
-  const uint64_t cache_bytes = compute_cache_bytes(context.options);
-  return {cache_bytes, [&context, cache_bytes](uint64_t size_bytes) {
-            const std::shared_ptr<void> reservation = context.engine.try_reserve_request_memory(size_bytes);
-            return reservation ? reservation : try_charge_unpooled_listing(cache_bytes, size_bytes);
-          }};
+FileListMemory create_file_list_memory(ApiContext& context, uint64_t request_bytes) {
+  return create_memory_beside_request(context, request_bytes,
+                                      std::bind_front(&JobEngine::try_reserve_request_memory, &context.engine));
+}
+
+FileListMemory create_listing_memory(ApiContext& context, uint64_t request_bytes) {
+  return create_memory_beside_request(context, request_bytes, [&context](uint64_t size_bytes) {
+    const std::shared_ptr<void> reservation = context.engine.try_reserve_request_memory(size_bytes);
+    return reservation ? reservation : try_charge_unpooled_listing(compute_cache_bytes(context.options), size_bytes);
+  });
 }
 
 void check_queue_memory(const ApiContext& context, ByteView submission) {

@@ -81,12 +81,16 @@ class SubmissionMemory {
   std::string manifest_digest_;
 };
 
-// Returns an empty reservation for the file list of a request.
-FileListMemory create_file_list_memory(ApiContext& context);
+// Returns what a handler holds for `body` and its kDefaultBodyCopyCount parsed copies.
+uint64_t estimate_request_memory(ByteView body);
+
+// Returns an empty reservation for the file list of a request that holds `request_bytes`. A list that can never fit
+// beside them is refused.
+FileListMemory create_file_list_memory(ApiContext& context, uint64_t request_bytes = 0);
 
 // Likewise for the listing of a submission. If jobs hold the cache, the listing may take up to 8 MiB of the slack in
 // the process's memory, so that its job can be queued.
-FileListMemory create_listing_memory(ApiContext& context);
+FileListMemory create_listing_memory(ApiContext& context, uint64_t request_bytes);
 
 // Throws kUnavailable if `submission` is large and queued jobs already hold their share of the memory.
 void check_queue_memory(const ApiContext& context, ByteView submission);

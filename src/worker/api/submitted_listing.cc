@@ -31,16 +31,17 @@ void attach_listing(ApiContext& context, const HttpRequest& request, JobRecord& 
   if (!record.input_prefixes.empty()) input->allowed_prefixes = record.input_prefixes;
   if (input->inventory || !has_plain_paths(*input)) return;
   InventoryService& service = context.services.inventory_service;
+  const uint64_t request_bytes = estimate_request_memory(request.body);
   if (const auto parameter = request.query.find("listing"); parameter != request.query.end()) {
-    FileListMemory memory = create_listing_memory(context);
+    FileListMemory memory = create_listing_memory(context, request_bytes);
     memory.run_attempts(kHttpMemoryTimeout, [&] { service.validate_listing(parameter->second, *input, memory); });
     record.listing = parameter->second;
     return;
   }
   const auto token = std::make_shared<std::string>();
   try {
-    run_unless_blocked(context, *input, [&context, &service, input, token] {
-      FileListMemory memory = create_listing_memory(context);
+    run_unless_blocked(context, *input, [&context, &service, input, token, request_bytes] {
+      FileListMemory memory = create_listing_memory(context, request_bytes);
       memory.run_attempts(kHttpMemoryTimeout, [&] { *token = service.create_listing(*input, memory); });
     });
     record.listing = *token;
