@@ -8,7 +8,7 @@ import time
 
 import pytest
 from deployment import Deployment
-from support.program import run_command
+from support.program import run_command, wait_until
 from users import create_user
 
 REVOCATION_DELAY = 5
@@ -70,6 +70,23 @@ def test_revocation_ends_unreadable_tokens_of_that_name_only(deployment, worker,
         path.write_bytes(content)
     statuses = [user.switch_worker(later_worker).send_request("GET", "/v1/jobs").status for user in (alice, bob)]
     assert statuses == [403, 200]
+
+
+def test_revocation_of_valid_token_precedes_those_of_expired_tokens(deployment, worker):
+    for index in range(100):
+        # These digests precede a random one.
+        token = {"digest": f"{index:016x}" + "0" * 48, "name": "nightly", "role": "reader", "input_prefixes": ["/data"]}
+        expiry_time = time.time() + 3
+        worker.request_document(
+            "/v1/tokens", token | {"output_prefixes": [], "expiry_time_ms": int(expiry_time * 1000)}
+        )
+    user = create_user(deployment, worker, "nightly", "reader", ["/data"])
+    wait_until(lambda: time.time() > expiry_time)
+    assert len(worker.request_document("/v1/tokens/revoke", {"name": "nightly"})["tokens"]) == 101
+    assert user.send_request("GET", "/v1/jobs").status == 403
+    paths = sorted((deployment.store / "tokens").rglob("*,revoked"))
+    assert len(paths) == 101
+    assert paths[-1].stat().st_mtime_ns == min(path.stat().st_mtime_ns for path in paths)
 
 
 def test_commands_escape_the_control_characters_of_a_request_id(deployment, worker):

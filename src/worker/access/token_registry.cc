@@ -107,12 +107,10 @@ void TokenRegistry::add_token(const UserToken& token) {
 
 void TokenRegistry::revoke_token(const UserToken& token) {
   store_.put_if_absent(prefix_ + token.digest + kRevocationSuffix, "");
-  load_tokens();
 }
 
 void TokenRegistry::revoke_unreadable_token(const std::string& digest, const std::string& name) {
   store_.put_if_absent(prefix_ + get_named_revocation(digest, name), "");
-  load_tokens();
 }
 
 }  // namespace exactsplit

@@ -34,7 +34,7 @@ class TokenRegistry {
   // Returns the tokens as of at most `max_age` before the call. Lists the store at most ten times a second.
   std::shared_ptr<const TokenTable> load_tokens(std::chrono::milliseconds max_age = {});
 
-  // These are durable, idempotent, and in effect on this worker when they return.
+  // These are durable and idempotent. A revocation is in effect on this worker after the next load_tokens.
   void add_token(const UserToken& token);
   void revoke_token(const UserToken& token);
   // Revokes the token with `digest` if it has `name`, which only the workers that can read it know.

@@ -1,7 +1,9 @@
 #include <algorithm>
+#include <span>
 #include <tuple>
 
 #include "common/canonical_json.h"
+#include "common/io_task_runner.h"
 #include "model/json_field.h"
 #include "store/store.h"
 #include "worker/api/access_rules.h"
@@ -41,6 +43,17 @@ HttpResponse list_tokens(ApiContext& context, const HttpRequest& /*request*/) {
   return describe_tokens(std::move(tokens), table->unreadable_digests);
 }
 
+void revoke_concurrently(ApiContext& context, const HttpRequest& request, std::span<UserToken> tokens) {
+  IoTaskRunner().run_parallel(tokens.size(), [&](size_t index) {
+    UserToken& token = tokens[index];
+    if (!std::exchange(token.is_revoked, true)) {
+      put_audit_entry(context.services.store, "token_revocation", get_request_owner(request).name,
+                      {{"token", describe_user_token(token)}});
+    }
+    context.token_registry.revoke_token(token);  // An earlier request may have ended before it was durable.
+  });
+}
+
 HttpResponse store_revocations(ApiContext& context, const HttpRequest& request) {
   const nlohmann::json document = parse_strict_json(request.body, "request");
   const JsonField root(document, "request");
@@ -61,18 +74,18 @@ HttpResponse store_revocations(ApiContext& context, const HttpRequest& request) 
     throw_refused("cannot revoke: no token has name={}{}", quote_text(name),
                   id ? " and id=" + quote_text(id->get_string()) : "");
   }
-  for (UserToken& token : tokens) {
-    if (!std::exchange(token.is_revoked, true)) {
-      put_audit_entry(context.services.store, "token_revocation", get_request_owner(request).name,
-                      {{"token", describe_user_token(token)}});
-    }
-    context.token_registry.revoke_token(token);  // An earlier request may have ended before it was durable.
-  }
+  // A name may have thousands of tokens that no longer work. They must not delay the revocation of the others.
+  const auto inactive_tokens = std::ranges::partition(tokens, [time_ms = get_unix_time_ms()](const UserToken& token) {
+    return !token.is_revoked && token.expiry_time_ms > time_ms;
+  });
+  revoke_concurrently(context, request, {tokens.begin(), inactive_tokens.begin()});
   for (const std::string& digest : unreadable_digests) {
     put_audit_entry(context.services.store, "token_revocation", get_request_owner(request).name,
                     {{"token", {{"id", UserToken::get_id(digest)}, {"name", name}, {"state", "unreadable"}}}});
     context.token_registry.revoke_unreadable_token(digest, name);
   }
+  revoke_concurrently(context, request, inactive_tokens);  // Another worker's clock may be behind.
+  context.token_registry.load_tokens();
   return describe_tokens(std::move(tokens), unreadable_digests);
 }
 
