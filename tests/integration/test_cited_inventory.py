@@ -32,6 +32,21 @@ def test_refuses_added_path(cluster, write_citing_job, added_path, version):
 
 
 @pytest.mark.parametrize(
+    ("reader_version", "paths", "message"),
+    [
+        (1, ["data/m2"], "outside input.paths"),
+        (3, ["data/m2"], "outside input.paths"),
+        (3, ["data/m1", "data/m2"], "lists no file of the path"),
+    ],
+)
+def test_refuses_replay_with_other_paths(cluster, write_citing_job, reader_version, paths, message):
+    pinned_input = {"paths": ["data/m1"], "reader_version": reader_version}
+    assert message in cluster.read_refusal(
+        write_citing_job(pinned_input, pinned_input | {"paths": paths, "replay": True})
+    )
+
+
+@pytest.mark.parametrize(
     ("pinned_path", "path"), [("data/m1", "data"), ("data/m?", "data/m*"), ("data/m1/part.csv", "data/**/part.csv")]
 )
 def test_refuses_wider_path(cluster, write_citing_job, pinned_path, path):

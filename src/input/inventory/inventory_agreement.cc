@@ -7,6 +7,7 @@
 #include "common/canonical_json.h"
 #include "common/error.h"
 #include "input/inventory/path_index.h"
+#include "model/reader_rules.h"
 
 namespace exactsplit {
 namespace {
@@ -15,14 +16,16 @@ namespace {
   throw_refused("invalid job at $.input.inventory: {}; run `exactsplit inventory` again", difference);
 }
 
-void check_paths(const Inventory& inventory, const std::vector<std::string>& paths) {
-  const PathIndex job_paths(paths, inventory.reader_version);
+void check_paths(const Inventory& inventory, const JobInput& input) {
+  const PathIndex job_paths(input.paths, inventory.reader_version);
   const std::vector<bool> is_selected = job_paths.find_selected_files(inventory.files);
   for (size_t index = 0; index < is_selected.size(); ++index) {
     if (is_selected[index]) continue;
     throw_disagreement(
         fmt::format("it lists {}, which is outside input.paths", quote_text(inventory.files[index].uri)));
   }
+  // The paths of a replay may hold empty directories under reader version 1.
+  if (input.is_replay && !reader_rules::kDirectoryChecks.applies_to(inventory.reader_version)) return;
   if (const auto path = job_paths.find_path_without_files(inventory.files))
     throw_disagreement(fmt::format("it lists no file of the path {}", quote_text(*path)));
 }
@@ -109,8 +112,10 @@ void check_table(const Inventory& inventory, const TableDescription& table, cons
 }  // namespace
 
 void check_inventory_agreement(const Inventory& inventory, const JobInput& input) {
-  // `verify` takes a new inventory, and its paths may hold empty directories under reader version 1.
-  if (!input.is_replay || inventory.selection) {
+  if (input.is_replay && !inventory.selection) {
+    // Up to release 0.4.1, a job could name another reader version and other CSV options than its inventory had.
+    check_paths(inventory, input);
+  } else {
     if (input.names_reader_version && input.reader_version != inventory.reader_version) {
       throw_disagreement(fmt::format("the inventory has reader version {}, but input.reader_version is {}",
                                      inventory.reader_version, input.reader_version));
@@ -119,7 +124,7 @@ void check_inventory_agreement(const Inventory& inventory, const JobInput& input
       check_table(inventory, *inventory.table, input);
     } else {
       if (input.snapshot.is_set()) throw_disagreement("it is not that of a table, but the job has input.snapshot");
-      check_paths(inventory, input.paths);
+      check_paths(inventory, input);
       if (inventory.selection) check_paths_were_listed(inventory, *inventory.selection, input.paths);
       check_csv_options(inventory, input.csv);
     }
