@@ -149,8 +149,29 @@ def test_accepts_result_of_earlier_release_beside_entry_with_equal_counts(tmp_pa
     (entry_path,) = store.glob("outcomes/objects/policies/*/*")
     entry_path.rename(entry_path.with_name(f"{'0' * 64},{'0' * 24}"))
     if has_search_marker:
-        shutil.copy(next(entry_path.parent.glob("0*")), entry_path.with_name("searched"))
+        manifest_digest = json.loads((tmp_path / "policy.json").read_text())["manifest"]
+        shutil.copy(next(entry_path.parent.glob("0*")), entry_path.with_name(f"searched-{manifest_digest}"))
     assert run_command(*arguments).stdout == expected_sql
+
+
+def test_query_with_another_manifest_does_not_hide_result_of_earlier_release(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        shutil.copytree(STORES_DIRECTORY / "0.4.1", deployment.store, copy_function=shutil.copyfile, dirs_exist_ok=True)
+        shutil.rmtree(deployment.store / "active")
+        (outcome_path,) = deployment.store.glob("outcomes/*")
+        policy = json.loads(outcome_path.read_bytes().split(b"\n", 2)[2])
+        policy["nodes"][0]["split"]["missing"] = {"left": "right", "right": "left"}[
+            policy["nodes"][0]["split"]["missing"]
+        ]
+        (tmp_path / "policy.json").write_text(json.dumps(policy))
+        worker = deployment.start_worker()
+        arguments = ["export", tmp_path / "policy.json", "--sql", "--table=input", "--cluster", worker.address]
+        run_command(*arguments, env=deployment.environment, exit_code=2)
+        (index_directory,) = deployment.store.glob("outcomes/objects/policies/*")
+        shutil.rmtree(index_directory)  # As before the first use of the policy.
+        counts_digest = index_directory.name.removeprefix("sha256=")
+        worker.request_document(f"/v1/policies?digest={'0' * 64}&counts_digest={counts_digest}&manifest={'0' * 64}")
+        run_command(*arguments, env=deployment.environment, exit_code=2)
 
 
 def test_export_reports_absent_or_wrong_credentials(workspace):

@@ -12,7 +12,7 @@
 namespace exactsplit {
 namespace {
 
-const std::string kSearchMarkerName = "searched";
+const std::string kSearchMarkerPrefix = "searched-";
 
 std::string get_policy_prefix(const std::string& counts_digest) {
   return fmt::format("{}policies/sha256={}/", kRetainedPrefix, counts_digest);
@@ -39,8 +39,8 @@ std::optional<TrainingFiles> read_training_files(Store& store, const std::string
   return content && !content->empty() ? std::optional(TrainingFiles(*content)) : std::nullopt;
 }
 
-void mark_policy_search(Store& store, const std::string& counts_digest) {
-  store.put_without_barrier(get_policy_prefix(counts_digest) + kSearchMarkerName, "");
+void mark_policy_search(Store& store, const std::string& counts_digest, const std::string& manifest_digest) {
+  store.put_without_barrier(get_policy_prefix(counts_digest) + kSearchMarkerPrefix + manifest_digest, "");
 }
 
 void mark_intervals_matched(Store& store, const Policy& policy, const PolicyEntry& entry) {
@@ -60,7 +60,8 @@ PolicyListing list_policy_entries(Store& store, const std::string& counts_digest
   PolicyListing listing;
   for (const StoreEntry& object : store.list(prefix)) {
     const std::string name = object.key.substr(prefix.size());
-    listing.has_search_marker |= name == kSearchMarkerName;
+    if (name.starts_with(kSearchMarkerPrefix))
+      listing.searched_manifest_digests.push_back(name.substr(kSearchMarkerPrefix.size()));
     if (const size_t index = name.find(','); index != std::string::npos)
       listing.entries.push_back({name.substr(0, index), name.substr(index + 1)});
   }

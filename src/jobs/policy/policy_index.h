@@ -21,8 +21,8 @@ void put_policy_entry(Store& store, const std::string& counts_digest, const Poli
 std::optional<TrainingFiles> read_training_files(Store& store, const std::string& counts_digest,
                                                  const PolicyEntry& entry);
 
-// Records that all results of earlier releases with `counts_digest` have their entries.
-void mark_policy_search(Store& store, const std::string& counts_digest);
+// Records that all results of earlier releases with `counts_digest` and `manifest_digest` have their entries.
+void mark_policy_search(Store& store, const std::string& counts_digest, const std::string& manifest_digest);
 
 // Records that the job of `entry` counted no other spelling of a manifest's interval as "any other text". A policy does
 // not show that. Does nothing unless `policy` splits on an interval. Durable like put_policy_entry.
@@ -33,7 +33,7 @@ bool has_matched_intervals(Store& store, const Policy& policy);
 
 struct PolicyListing {
   std::vector<PolicyEntry> entries;
-  bool has_search_marker = false;
+  std::vector<std::string> searched_manifest_digests;  // Those of mark_policy_search.
 };
 
 // Costs one listing, which does not grow with the number of other jobs.

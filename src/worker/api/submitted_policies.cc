@@ -95,7 +95,7 @@ void index_earlier_results(ApiContext& context, const PolicyQuery& query) {
   }
   if (is_found) return;
   try {
-    mark_policy_search(store, query.counts_digest);
+    mark_policy_search(store, query.counts_digest, query.manifest_digest);
   } catch (const Error& error) {
     log_debug({}, "cannot mark the search for counts_digest={}: {}", query.counts_digest, error.what());
   }
@@ -126,7 +126,8 @@ std::vector<PolicyEntry> find_policy_entries(ApiContext& context, const PolicyQu
   PolicyListing listing = list_policy_entries(context.services.store, query.counts_digest);
   if (std::ranges::count(listing.entries, query.digest, &PolicyEntry::digest) > 0) return std::move(listing.entries);
   // Other entries cause a refusal, for which the marker is insufficient: an earlier release may have run a job since.
-  if (listing.entries.empty() && listing.has_search_marker) return {};
+  if (listing.entries.empty() && std::ranges::count(listing.searched_manifest_digests, query.manifest_digest) > 0)
+    return {};
   run_shared_search(context, query);
   return list_policy_entries(context.services.store, query.counts_digest).entries;
 }
