@@ -54,35 +54,24 @@ void attach_listing(ApiContext& context, const HttpRequest& request, JobRecord& 
 }
 
 void attach_table_commit(ApiContext& context, JobRecord& record) {
-  constexpr std::chrono::seconds kProbeTimeout{10};
   const JobInput input = parse_job(record.job_document).input;
   if (!may_select_current_s3_table(input)) return;
   const std::string& uri = input.paths.front();
   const InputStorage storage = confine_storage(
       context.options.storage, record.input_prefixes.empty() ? input.allowed_prefixes : record.input_prefixes);
-  // The requests of running jobs may fill the queue of a limited request rate for longer than kProbeTimeout.
-  const auto probe = std::make_shared<std::future<std::optional<TableFormat>>>(
-      std::async(std::launch::async | std::launch::deferred, [storage, uri] {
-        const ConnectionPriorityScope priority_scope;
-        return find_table_format(storage, uri);
-      }));
-  const auto create_outage_error = [&uri](std::string_view reason) {
-    return Error(
-        ErrorKind::kUnavailable,
-        fmt::format("cannot submit the job: S3 must first show whether {:?} is a table: {}; retry later", uri, reason));
-  };
-  if (probe->wait_for(kProbeTimeout) == std::future_status::timeout)
-    throw BlockedInputError(create_outage_error(fmt::format("no answer within {} s", kProbeTimeout.count())), probe);
+  // The requests of running jobs may fill the queue of a limited request rate for long.
+  const ConnectionPriorityScope priority_scope;
   std::optional<TableFormat> format;
   try {
-    format = probe->get();
+    format = find_table_format(storage, uri);
   } catch (const Error& error) {
     // Objects may be readable without the permission to list them.
-    if (error.get_kind() == ErrorKind::kUnavailable && error.get_cause() != ErrorCause::kAccessDenied)
-      throw create_outage_error(error.what());
+    if (error.get_kind() == ErrorKind::kUnavailable && error.get_cause() != ErrorCause::kAccessDenied) {
+      throw_unavailable("cannot submit the job: S3 must first show whether {:?} is a table: {}; retry later", uri,
+                        error.what());
+    }
     log_info(record.id, "cannot look for a table at submission: {}", error.what());
   }
-  const ConnectionPriorityScope priority_scope;
   if (format) record.table_commit = fetch_last_commit(storage, uri, *format);
 }
 

@@ -12,7 +12,7 @@
 
 namespace exactsplit {
 
-// A call of this worker on the job's paths is blocked. The destructor of `blocked_call` waits for it.
+// A system call of this worker on the job's paths is blocked. The destructor of `blocked_call` waits for it.
 struct BlockedInputError : Error {
   BlockedInputError(const Error& error, std::shared_ptr<void> call) : Error(error), blocked_call(std::move(call)) {}
 
@@ -28,8 +28,8 @@ void run_unless_blocked(ApiContext& context, const JobInput& input, std::functio
 // it sets record.listing_refusal, which becomes the job's outcome.
 void attach_listing(ApiContext& context, const HttpRequest& request, JobRecord& record);
 
-// Sets record.table_commit if the job reads the current state of a table on S3. Throws kUnavailable or
-// BlockedInputError during an outage of S3, after which the commit at the submission could not be found.
+// Sets record.table_commit if the job reads the current state of a table on S3. Throws kUnavailable
+// during an outage of S3, after which the commit at the submission could not be found.
 void attach_table_commit(ApiContext& context, JobRecord& record);
 
 // Runs `attempt`, which builds an inventory for an HTTP request, with that request's memory and crash records.
