@@ -12,4 +12,6 @@ thread, for which it waits 0.5 s. A signal also ends a worker that is blocked wh
 **Tests.** `test_worker_runs_jobs_and_exits_with_blocked_log`, `test_worker_exits_while_printing_its_address_blocks`.
 
 **Cost.** One thread. Records beyond 1 MiB are dropped and counted, and a crash loses the queued ones.
-A log file on a hung mount still blocks the threads that log.
+
+**A log file on a hung mount** blocked the threads that log too (K67). A file on a network file system now has the queue as well
+(`test_worker_exits_with_log_file_on_hung_mount`). One on FUSE or a local disk is still written directly.

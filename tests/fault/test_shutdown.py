@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from deployment import Deployment, Worker
+from file_faults import compile_library
 from proxied_minio import ProxiedMinio
 from s3_servers import BUCKET
 from support.program import start_command
@@ -77,6 +78,17 @@ def test_worker_runs_jobs_and_exits_with_blocked_log(tmp_path, near_tie_case, fu
             assert json.loads(reader.readline())["message"].startswith("started")
         process.terminate()
         assert process.wait(EXIT_TIMEOUT) == 0
+
+
+def test_worker_exits_with_log_file_on_hung_mount(tmp_path, full_pipe):
+    _, writer = full_pipe
+    with Deployment(tmp_path) as deployment:
+        deployment.environment["LD_PRELOAD"] = str(compile_library("network_log", tmp_path))
+        with start_worker_process(deployment, stderr=writer) as process:
+            assert select.select([process.stdout], [], [], 60)[0]  # The address follows the first record.
+            assert process.stdout.readline()
+            process.terminate()
+            assert process.wait(EXIT_TIMEOUT) == 0
 
 
 def test_worker_exits_while_printing_its_address_blocks(tmp_path, full_pipe):

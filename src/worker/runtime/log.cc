@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "common/error.h"
+#include "common/mount.h"
 #include "worker/runtime/log_queue.h"
 
 namespace exactsplit {
@@ -74,10 +75,12 @@ void redirect_default_logger(spdlog::level::level_enum level) {
   spdlog::set_level(level);
 }
 
-// A regular file has no reader that could stall, and a direct write keeps the last records before a crash.
-void start_queue_unless_regular_file(LogState& state) {
+// A local file has neither a reader nor a server that could stall, and a direct write keeps the last records before a
+// crash.
+void start_queue_unless_local_file(LogState& state) {
   struct stat status{};
-  if (state.queue || fstat(STDERR_FILENO, &status) != 0 || S_ISREG(status.st_mode)) return;
+  if (state.queue || fstat(STDERR_FILENO, &status) != 0) return;
+  if (S_ISREG(status.st_mode) && !is_network_file_system("/proc/self/fd/2")) return;
   LogQueue& queue = state.queue.emplace([](uint64_t record_count) {
     log_error({}, "dropped log records while standard error was blocked: record_count={}", record_count);
   });
@@ -100,7 +103,7 @@ void configure_logging(const std::string& level_name, const std::string& worker_
   const auto level = parse_log_level(level_name);
   get_log_state().logger.set_level(level);
   get_log_state().worker_address = worker_address;
-  start_queue_unless_regular_file(get_log_state());
+  start_queue_unless_local_file(get_log_state());
   redirect_default_logger(level);
 }
 
