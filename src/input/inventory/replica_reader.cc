@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <utility>
 
+#include "cache/cache.h"
 #include "common/canonical_json.h"
 #include "common/error.h"
 #include "input/inventory/block_checksums.h"
 #include "input/inventory/content_digest.h"
+#include "input/io/object_chunk_cache.h"
 #include "input/io/sequential_read.h"
 
 namespace exactsplit {
@@ -68,6 +71,20 @@ class ReplicaReader final : public FileReader {
   const BlockChecksums checksums_;
 };
 
+// Returns null if the worker's cache has no room. A process without a cache has no limit.
+std::shared_ptr<void> try_charge_checksums(uint64_t size_bytes) {
+  constexpr uint64_t kCacheDivisor = 8;
+  static std::atomic<uint64_t> charged_bytes = 0;
+  const uint64_t total_bytes = charged_bytes += size_bytes;
+  std::optional<Reservation> reservation = Reservation();
+  ObjectChunkCache::use_cache([&](JobCache& cache) {
+    reservation =
+        total_bytes <= cache.get_capacity_bytes() / kCacheDivisor ? cache.try_reserve(size_bytes) : std::nullopt;
+  });
+  const std::shared_ptr<void> charge(&charged_bytes, [size_bytes, reservation](void*) { charged_bytes -= size_bytes; });
+  return reservation ? charge : nullptr;
+}
+
 }  // namespace
 
 Bytes ReplicaVerifier::verify_content(const FileReader& reader) const {
@@ -87,7 +104,8 @@ bool ReplicaVerifier::matches_blocks(const FileReader& reader, const BlockChecks
   if (const std::optional<bool> is_intact = checksums.matches_blocks(offset, blocks)) return *is_intact;
   Bytes file_checksums = verify_content(reader);
   const bool is_intact = checksums.matches_blocks(offset, blocks, file_checksums);
-  if (std::exchange(is_hashed_, true)) retained_checksums_ = std::move(file_checksums);
+  if (std::exchange(is_hashed_, true)) retained_charge_ = try_charge_checksums(file_checksums.capacity());
+  if (retained_charge_) retained_checksums_ = std::move(file_checksums);
   return is_intact;
 }
 

@@ -20,7 +20,8 @@ class ReplicaVerifier {
   // Hashes the whole file, and saves and returns its block checksums. Throws kUnavailable if the digest differs.
   Bytes verify_content(const FileReader& reader) const;
   // As BlockChecksums::matches_blocks, but calls verify_content if `checksums` are not kept. If they are lost again, it
-  // retains those of a second call, so that the file is not hashed for each read.
+  // retains those of a second call, so that the file is not hashed for each read. All verifiers together may charge an
+  // eighth of the worker's cache for that.
   bool matches_blocks(const FileReader& reader, const BlockChecksums& checksums, uint64_t offset, ByteView blocks);
 
  private:
@@ -28,6 +29,7 @@ class ReplicaVerifier {
   std::mutex mutex_;
   bool is_hashed_ = false;
   Bytes retained_checksums_;
+  std::shared_ptr<void> retained_charge_;
 };
 
 // Returns a reader that checks each read from `source` against the block checksums of the digest. Its reads throw

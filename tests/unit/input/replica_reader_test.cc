@@ -5,7 +5,9 @@
 
 #include <atomic>
 
+#include "cache/cache.h"
 #include "input/inventory/content_digest.h"
+#include "input/io/object_chunk_cache.h"
 #include "unit/error_matcher.h"
 
 namespace exactsplit {
@@ -58,6 +60,27 @@ TEST(ReplicaReaderTest, HashesAtMostTwiceWithoutSavedChecksums) {
   for (size_t offset = 0; offset < disk.content.size(); offset += kBlockBytes)
     EXPECT_EQ(reader->read_bytes(offset, 1), "a");
   EXPECT_LE(disk.read_bytes, 3 * disk.content.size());
+}
+
+TEST(ReplicaReaderTest, ChargesRetainedChecksumsUpToEighthOfCache) {
+  constexpr uint64_t kCacheBytes = 4096;
+  Cache cache({.memory_bytes = kCacheBytes});
+  const ObjectChunkCache chunk_cache(cache);
+  FakeDisk disk;
+  std::vector<std::unique_ptr<FileReader>> readers;
+  for (int index = 0; index < 100; ++index) {
+    readers.push_back(open_replica(disk));
+    for (int read_count = 0; read_count < 3; ++read_count) {
+      JobCache(cache).erase_entries_with_prefix({"block-checksums/"});
+      const std::optional<Reservation> filler =
+          JobCache(cache).try_reserve(kCacheBytes - cache.get_statistics().reserved_bytes - 100);
+      EXPECT_EQ(readers.back()->read_bytes(0, 1), "a");
+    }
+  }
+  EXPECT_GT(cache.get_statistics().reserved_bytes, kCacheBytes / 16);
+  EXPECT_LE(cache.get_statistics().reserved_bytes, kCacheBytes / 8);
+  readers.clear();
+  EXPECT_EQ(cache.get_statistics().reserved_bytes, 0);
 }
 
 }  // namespace
