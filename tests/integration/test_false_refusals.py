@@ -45,7 +45,6 @@ def test_verify_accepts_moved_input_with_empty_partition(tmp_path):
         deployment.read_output("verify", bundle_path, "--input", archive_directory, "--cluster", worker.address)
 
 
-@pytest.mark.xfail(strict=False, reason="a draining worker releases its lease, so nothing shows that it was larger")
 def test_job_waits_for_graceful_restart_of_only_large_worker(tmp_path):
     with Deployment(tmp_path) as deployment:
         job = deployment.generate_job("--job-only", row_count=5000, feature_count=500) | {"tree": {"max_depth": 1}}

@@ -43,6 +43,8 @@ struct ParticipantOptions {
   std::function<wire::QueueStatus()> get_queue_status = [] { return wire::QueueStatus(); };
   // Returns the leased workers of a recent listing, without blocking. Is called only after a snapshot has been loaded.
   std::function<std::vector<WorkerIdentity>()> list_cached_workers = [] { return std::vector<WorkerIdentity>(); };
+  // Returns the most workers that the pool has had within a stall timeout, also before the job. Does not block.
+  std::function<size_t()> count_recent_workers = [] { return size_t{0}; };
   // Returns text that names the rows and their files.
   std::function<std::string(const RangeSet&)> describe_rows = &RangeSet::to_string;
 };

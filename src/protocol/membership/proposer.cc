@@ -131,7 +131,8 @@ void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
 
 void Proposer::start_poll(bool is_snapshot_reused) {
   if (state_.plan) state_.memory_survey.record_plan(state_.plan->get_content());
-  state_.memory_survey.record_pool_size(snapshot_.leased_workers.size());
+  state_.memory_survey.record_pool_size(
+      std::max(snapshot_.leased_workers.size(), state_.options.count_recent_workers()));
   if (snapshot_.is_busy) return fail_attempt({.kind = PlanBlocker::Kind::kWorkersBusy, .is_proposer_busy = true});
   if (is_takeover_probe()) return store_plan(state_.plan);
 

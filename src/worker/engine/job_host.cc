@@ -4,6 +4,7 @@
 
 #include "input/inventory/blocked_paths.h"
 #include "jobs/apply/output_directory.h"
+#include "worker/engine/file_list_runner.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/relay/object_relay.h"
 #include "worker/runtime/log.h"
@@ -44,6 +45,11 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
                },
            .get_queue_status = [this] { return admission_.get_ticket().get_status(); },
            .list_cached_workers = [&resources] { return resources.worker_list_cache.list_workers(); },
+           .count_recent_workers =
+               [&resources] {
+                 return resources.services.worker_directory.get_recent_worker_count(
+                     get_stall_timeout(resources.options));
+               },
            .describe_rows =
                [this](const RangeSet& rows) { return loader_->get_dataset_loader().describe_rows(rows); }}),
       context_{resources, loader_, participant_, [this] { return create_reply_poster(); }},

@@ -292,6 +292,8 @@ void WorkerDirectory::refresh_listing() {
       leases, [this](const Lease& lease) { return lease.identity.api_address < identity_.api_address; });
   rank_ = compute_sample_rank(leases, identity_).value_or(address_rank);
   ring_leases_ = leases;
+  if (leases.size() < listed_count_) shrink_times_[listed_count_] = start_time;
+  listed_count_ = leases.size();
   fresh_leases_ = std::move(leases);
   listing_time_ = start_time;
   std::erase_if(terminations_,
@@ -309,6 +311,15 @@ std::vector<WorkerIdentity> WorkerDirectory::list_known_peers() const {
 }
 
 size_t WorkerDirectory::get_worker_count() const { return worker_count_; }
+
+size_t WorkerDirectory::get_recent_worker_count(std::chrono::duration<double> max_age) const {
+  const std::scoped_lock lock(mutex_);
+  size_t max_count = fresh_leases_.size();
+  for (const auto& [count, time] : shrink_times_) {
+    if (Clock::now() - time <= max_age) max_count = std::max(max_count, count);
+  }
+  return max_count;
+}
 
 std::optional<size_t> WorkerDirectory::get_rank() const {
   const std::scoped_lock lock(mutex_);

@@ -80,6 +80,10 @@ class WorkerDirectory {
   // Returns the number of live workers, at least 1. In a large pool it may be estimated from a sample. Does not block.
   [[nodiscard]] size_t get_worker_count() const;
 
+  // Returns the most workers that were listed, as far as they may have held their leases within the last `max_age`.
+  // Does not block.
+  [[nodiscard]] size_t get_recent_worker_count(std::chrono::duration<double> max_age) const;
+
   // Returns this worker's index among them, for staggering background work, or nothing before the first listing.
   // Estimated ranks are not unique, but some worker has a rank below 4. Does not block.
   [[nodiscard]] std::optional<size_t> get_rank() const;
@@ -139,8 +143,10 @@ class WorkerDirectory {
   mutable std::mutex mutex_;               // Guards the members below. Never held during I/O.
   std::vector<Lease> fresh_leases_;        // Of the last complete listing.
   std::set<Incarnation> overdue_workers_;  // The same.
+  size_t listed_count_ = 0;                // The same, with the terminated workers.
   std::vector<Lease> ring_leases_;         // Of the last listing, which may be a sample.
   std::vector<std::string> obsolete_names_;
+  std::map<size_t, Clock::time_point> shrink_times_;  // When a listing last had fewer workers, by the previous count.
   std::optional<size_t> rank_;
   std::vector<std::weak_ptr<const Clock::time_point>> write_deadlines_;
   std::optional<Clock::time_point> listing_time_;
