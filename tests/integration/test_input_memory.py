@@ -91,6 +91,9 @@ def test_evaluation_names_unused_column_whose_pages_exceed_the_memory(deployment
         assert 'column "note", which --exclude skips' in status["error"]
         request["parameters"]["excluded_columns"] = ["note"]
         assert worker.wait_for_outcome(worker.submit_job(job, **request))["state"] == "succeeded"
+    del request["parameters"]["excluded_columns"]
+    with deployment.start_checked_worker(parse_sufficient_limit(status["error"])) as worker:
+        worker.run_job(job, **request)
 
 
 def test_text_keys_of_apply_are_charged(deployment):

@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 from deployment import Deployment, parse_sufficient_limit, replace_input
 from support.program import UNSHARE, wait_until
+from worker_usage import read_peak_mib
 
 
 @pytest.fixture
@@ -327,6 +328,35 @@ def test_mixed_load_stays_within_limits(deployment, file_directories):
         workers = start_checked_pool(stack, deployment, 256, 128)
         job_paths = [workers[index % 2].submit_job(job) for index, job in enumerate(jobs)]
         assert [get_row_count(workers[0], job_path) for job_path in job_paths] == [16_000, row_count, 10_000] * 4
+
+
+def test_mixed_load_beside_long_job_stays_within_limit(deployment, file_directories):
+    """The long job keeps the cache full, while the others allocate and free small pieces of the heap."""
+    row_count = 30_000
+    columns = {f"c{column}": [f"{row + column:0200}" for row in range(row_count)] for column in range(2)}
+    path = deployment.directory / "categories.parquet"
+    table = pa.table(columns | {"y": np.arange(row_count) % 2})
+    pq.write_table(table, path, use_dictionary=False, data_page_size=2**30, max_rows_per_page=row_count)
+    category_job = create_file_job([path]) | {"features": list(columns), "categorical": list(columns)}
+    jobs = [create_file_job(file_directories[:3]), category_job, create_wide_job(deployment, 5000, 200)]
+    with deployment.start_checked_worker(256) as worker:
+        long_job_path = worker.submit_job(deployment.generate_job("--job-only", row_count=10**10))
+        wait_until(lambda: read_peak_mib(worker) > 160)
+        job_paths = [worker.submit_job(job) for job in jobs]
+        assert [get_row_count(worker, job_path) for job_path in job_paths] == [6000, row_count, 5000]
+        worker.request_document(long_job_path + "/cancel", b"")
+
+
+def test_file_job_is_queued_while_other_jobs_hold_the_memory(deployment, file_directories):
+    job = create_file_job(file_directories[:3])
+    with deployment.start_checked_worker(128) as worker:
+        long_job_path = worker.submit_job(create_wide_job(deployment, 10**10))
+        wait_until(lambda: worker.request_document(long_job_path)["progress"]["tile_count"] > 0)
+        # An inventory request can use only the cache, so this shows that the list does not fit there.
+        assert worker.send_request("POST", "/v1/inventories", {"job": job}).status == 503
+        job_path = worker.submit_job(job)
+        worker.request_document(long_job_path + "/cancel", b"")
+        assert get_row_count(worker, job_path) == 6000
 
 
 @pytest.mark.parametrize(("row_count", "worker_count"), [(6_700_000, 1), (4_000_000_000, 600)])

@@ -85,6 +85,18 @@ def test_parquet_footer_is_charged(deployment, tmp_path):
     assert_job_fits(deployment, 64, job)
 
 
+@pytest.mark.xfail(strict=True, reason="the inventory keeps the column names of each file without rows")
+def test_column_names_of_empty_files_are_charged(deployment, tmp_path):
+    columns = {f"x{index}": [0.5, 1.5] for index in range(2000)} | {"y": [0, 1]}
+    (directory := tmp_path / "rows").mkdir()
+    pq.write_table(pa.table(columns), directory / "rows.parquet")
+    pq.ParquetWriter(directory / "empty.parquet", pa.table(columns).schema, store_schema=False).close()
+    for index in range(1500):
+        shutil.copy(directory / "empty.parquet", directory / f"empty{index}.parquet")
+    job = {"input": {"paths": [str(directory)]}, "label": {"column": "y"}, "features": ["x0"], "tree": {"max_depth": 1}}
+    assert_job_fits(deployment, 96, job)
+
+
 def write_checkpoint(log, actions):
     """Writes the checkpoint of the log's last version."""
     text_map = pa.map_(pa.string(), pa.string())
