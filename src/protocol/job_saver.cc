@@ -47,15 +47,19 @@ void JobSaver::advance_time() {
   if (state_.is_root() && !is_storing_checkpoints_) store_checkpoints_when_due();
 }
 
-StoreCheckpoints JobSaver::create_checkpoints(bool includes_tiles) const {
+std::shared_ptr<wire::TileCheckpoint> JobSaver::create_tile_checkpoint() const {
   const JobHistory& history = state_.history;
-  StoreCheckpoints checkpoints{history.get_decisions()};
-  if (includes_tiles && !history.get_finished_tiles().empty() &&
-      count_bytes(history.get_entries()) <= get_max_tile_checkpoint_bytes(*state_.plan)) {
-    checkpoints.tiles = std::make_shared<wire::TileCheckpoint>();
-    *checkpoints.tiles->mutable_finished_tiles() = encode_range_set(history.get_finished_tiles());
-    *checkpoints.tiles->mutable_entries() = encode_entries(history.get_entries());
-  }
+  if (count_bytes(history.get_entries()) > get_max_tile_checkpoint_bytes(*state_.plan)) return nullptr;
+  auto checkpoint = std::make_shared<wire::TileCheckpoint>();
+  *checkpoint->mutable_finished_tiles() = encode_range_set(history.get_finished_tiles());
+  *checkpoint->mutable_entries() = encode_entries(history.get_entries());
+  for (const auto& [key, sum] : history.get_saved_sums().get_sums()) *checkpoint->add_saved_sums() = sum;
+  return checkpoint;
+}
+
+StoreCheckpoints JobSaver::create_suspension_checkpoints() const {
+  StoreCheckpoints checkpoints{state_.history.get_decisions(), state_.is_root() ? create_tile_checkpoint() : nullptr};
+  if (checkpoints.tiles) checkpoints.tiles->set_is_stalled(!state_.history.has_new_tiles());
   return checkpoints;
 }
 
@@ -66,12 +70,16 @@ void JobSaver::store_checkpoints_when_due() {
   if (state_.now < timeouts.failure / 2) return;
   const bool is_tile_due = state_.now >= next_tile_checkpoint_time_;
   const std::pair counts(step_index_, is_tile_due ? history.get_finished_tiles().size() : 0);
-  const Seconds interval = counts.second == 0 ? timeouts.failure / 2 : timeouts.get_checkpoint_interval();
-  if (counts <= stored_counts_ || state_.now - checkpoint_time_ < interval) return;
+  const uint64_t saved_row_count = is_tile_due ? history.get_saved_sums().count_rows() : 0;
+  const bool includes_tiles = counts.second != 0 || saved_row_count != 0;
+  const Seconds interval = includes_tiles ? timeouts.get_checkpoint_interval() : timeouts.failure / 2;
+  const bool has_new_sums = saved_row_count != 0 && saved_row_count != stored_row_count_;
+  if ((counts <= stored_counts_ && !has_new_sums) || state_.now - checkpoint_time_ < interval) return;
   checkpoint_time_ = state_.now;
-  StoreCheckpoints action = create_checkpoints(/*includes_tiles=*/counts.second != 0);
+  stored_row_count_ = saved_row_count;
+  StoreCheckpoints action{history.get_decisions(), includes_tiles ? create_tile_checkpoint() : nullptr};
   if (action.tiles) {
-    const uint64_t size_bytes = count_bytes(history.get_entries());
+    const uint64_t size_bytes = count_bytes(history.get_entries()) + history.get_saved_sums().count_bytes();
     next_tile_checkpoint_time_ = state_.now + std::max(static_cast<double>(size_bytes) / kTileCheckpointBytesPerSecond,
                                                        (state_.now - step_start_time_) * kTileCheckpointIntervalPerAge);
   }

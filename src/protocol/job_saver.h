@@ -15,11 +15,11 @@ class JobSaver {
 
   // Stores the first such `error` as the outcome, after a delay that grows with this worker's rank.
   void schedule_error(const Error& error);
-  // Stores the error if it is due, and on the root the new decisions and finished tiles. A short job writes no
-  // checkpoint. There is one write at a time, and its rate does not depend on the number of members.
+  // Stores the error if it is due, and on the root the new decisions, finished tiles and saved sums. A short job writes
+  // no checkpoint. There is one write at a time, and its rate does not depend on the number of members.
   void advance_time();
-  // Returns the decisions, and with `includes_tiles` the finished tiles unless they are too large.
-  [[nodiscard]] StoreCheckpoints create_checkpoints(bool includes_tiles) const;
+  // Returns what the job needs to continue after a suspension.
+  [[nodiscard]] StoreCheckpoints create_suspension_checkpoints() const;
   void handle_checkpoints_stored() { is_storing_checkpoints_ = false; }
   // Call it repeatedly once this member holds the last decision. Every member does, so each takes its turn to store the
   // output if those before it cannot.
@@ -37,6 +37,8 @@ class JobSaver {
   };
 
   [[nodiscard]] double get_rank() const;
+  // Returns the finished tiles and the saved sums, or null if the tiles' entries are too large.
+  [[nodiscard]] std::shared_ptr<wire::TileCheckpoint> create_tile_checkpoint() const;
   void store_checkpoints_when_due();
 
   ParticipantState& state_;
@@ -49,6 +51,7 @@ class JobSaver {
   Seconds retry_delay_ = 0;
   bool is_storing_checkpoints_ = false;
   std::pair<uint32_t, uint64_t> stored_counts_;  // Of the decisions, and of the next step's finished tiles.
+  uint64_t stored_row_count_ = 0;                // Of the saved sums.
   uint32_t step_index_ = 0;
   Seconds step_start_time_ = 0;
   Seconds checkpoint_time_ = 0;

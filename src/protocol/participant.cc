@@ -27,7 +27,7 @@ ActionQueue Participant::take_actions() {
     if (auto* send = std::get_if<SendMessage>(&action)) send->message.set_job_id(state_.options.job_id);
     // The members forget the job when they learn such a plan.
     if (auto* store = std::get_if<StorePlan>(&action); store != nullptr && store->plan->get_content().is_requeued())
-      store->checkpoints = saver_.create_checkpoints(/*includes_tiles=*/state_.is_root());
+      store->checkpoints = saver_.create_suspension_checkpoints();
   }
   return std::exchange(state_.actions, {});
 }
@@ -50,8 +50,10 @@ void Participant::observe_reducer() {
   const StepLayout& layout = sequencer_->get_layout();
   const double step_fraction =
       1 - static_cast<double>(reducer->get_unacknowledged_count()) / static_cast<double>(layout.tiles.size());
-  if (running_step_index_ != state_.history.get_step_index()) {
-    if (running_step_index_) monitor_->record_progress();
+  const bool is_new_step = running_step_index_ != state_.history.get_step_index();
+  const bool is_new_round = std::exchange(running_round_, reducer->get_round()) != reducer->get_round();
+  if (running_step_index_ && (is_new_step || is_new_round)) monitor_->record_progress();
+  if (is_new_step) {
     running_step_index_ = state_.history.get_step_index();
     state_.replan_cost_model.begin_step(layout, step_fraction, state_.now);
   }

@@ -128,6 +128,7 @@ class Participant {
   std::optional<EpochMonitor> monitor_;
   std::unique_ptr<StepSequencer> sequencer_;
   std::optional<uint32_t> running_step_index_;  // Of the last reduction in this epoch.
+  uint32_t running_round_ = 0;                  // Likewise.
   double max_progress_ = 0;  // A step index plus the fraction of that step's tiles that are finished.
   Seconds heartbeat_time_ = 0;
 };

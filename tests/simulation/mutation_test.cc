@@ -23,6 +23,7 @@ enum class Check {
   kNone,
   kPlan,
   kStep,
+  kRound,
   kHistory,
   kRowCoverage,
   kTileCoverage,
@@ -95,6 +96,15 @@ TEST(MutationTest, FindsWrongResultWithoutPlanCheck) {
 
 TEST(MutationTest, FindsWrongResultWithoutStepCheck) { EXPECT_TRUE(find_outcome(Check::kStep, Outcome::kWrongResult)); }
 
+// The ids of a late message block those of the next slice, or its rows are counted twice.
+TEST(MutationTest, FindsRepeatedRowsWithoutRoundCheck) {
+  disabled_check = Check::kRound;
+  const auto run_seeds = [] {
+    for (uint64_t seed = 0; seed < 100; ++seed) run_with_short_epochs(seed);
+  };
+  EXPECT_THROW(run_seeds(), Error);
+}
+
 TEST(MutationTest, FindsWrongResultWithoutHistoryChecksum) {
   const auto count_wrong_results = [](Check check) {
     disabled_check = check;
@@ -144,6 +154,10 @@ TEST(MutationTest, FindsExcessMemoryWithoutMergerBudget) {
 
 bool is_from_step(const wire::Message& message, StepToken step) {
   return disabled_check == Check::kStep || production::exactsplit::is_from_step(message, step);
+}
+
+bool is_from_round(const wire::Message& message, uint32_t round) {
+  return disabled_check == Check::kRound || production::exactsplit::is_from_round(message, round);
 }
 
 uint64_t extend_history_checksum(uint64_t previous_checksum, ByteView decision) {

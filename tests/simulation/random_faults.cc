@@ -57,6 +57,21 @@ void inject_random_fault(SimulatedCluster& cluster) {
   }
 }
 
+void end_epochs_until(SimulatedCluster& cluster, Seconds end_time) {
+  if (cluster.now > end_time) return;
+  const size_t machine = cluster.draw_index(cluster.workers.size());
+  const size_t kind = cluster.draw_index(16);
+  if (kind == 0) {
+    inject_random_fault(cluster);
+  } else if (kind < 4 && cluster.workers[machine]) {
+    cluster.workers[machine]->suspend_job();
+  } else {
+    cluster.crash_machine(machine, /*is_silent=*/false);
+    cluster.schedule_event(cluster.draw_number(2), [&cluster, machine] { cluster.start_machine(machine); });
+  }
+  cluster.schedule_event(cluster.draw_number(6), [&cluster, end_time] { end_epochs_until(cluster, end_time); });
+}
+
 // Plans get no durability barrier, so a power loss of the store may remove the latest one.
 void lose_plans_until(SimulatedCluster& cluster, Seconds end_time) {
   if (cluster.now > end_time) return;
@@ -110,6 +125,28 @@ bool run_with_random_faults(const SimulationOptions& options, bool loses_plans) 
   };
   return cluster.run_until_outcome(repair_time + 10 * fault_period + kRecoveryTimeout) &&
          cluster.run_until([&] { return std::ranges::all_of(cluster.workers, has_left_job); }, kRecoveryTimeout);
+}
+
+SliceOutcome run_with_short_epochs(uint64_t seed) {
+  constexpr Seconds kFaultPeriod = 80;
+  SimulationOptions options = create_random_options(seed);
+  options.machine_count = 1 + seed % 12;
+  options.window_tile_count *= 1 + seed / 12 % 2 * 7;  // A slice then has several tiles.
+  options.job.step_count = 3;
+  options.job.max_tile_count = 1 + seed % 7;
+  options.job.cached_share = seed % 5 == 0 ? 0.2 / static_cast<double>(options.machine_count) : 0;
+  options.job.has_divergent_decisions = seed % 3 == 0;
+  options.tile_seconds = 6;
+  SimulatedCluster cluster(options);
+  const auto machine_count = static_cast<double>(options.machine_count);
+  cluster.network = {.duplicate_probability = cluster.draw_number(0.3),
+                     .delay_probability = cluster.draw_number(0.1 / machine_count),
+                     .loss_probability = cluster.draw_number(0.01 / machine_count / machine_count)};
+  cluster.schedule_event(1, [&cluster] { end_epochs_until(cluster, kFaultPeriod); });
+  cluster.schedule_event(kFaultPeriod + kMaxFaultDuration, [&cluster] { cluster.network = {}; });
+  const Seconds job_seconds = options.tile_seconds * options.job.step_count * options.job.max_tile_count;
+  const bool has_outcome = cluster.run_until_outcome(kFaultPeriod + 10 * job_seconds + kRecoveryTimeout);
+  return {has_outcome, cluster.continued_tile_count};
 }
 
 DivergenceOutcome run_with_divergent_histories(uint64_t seed) {

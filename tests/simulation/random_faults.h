@@ -11,6 +11,15 @@ SimulationOptions create_random_options(uint64_t seed);
 // every worker has left it. Throws as SimulatedCluster::run_until does.
 bool run_with_random_faults(const SimulationOptions& options, bool loses_plans = false);
 
+struct SliceOutcome {
+  bool has_outcome = false;
+  size_t continued_tile_count = 0;  // As in SimulatedCluster.
+};
+
+// Runs a job whose few tiles outlast its epochs. Workers keep being killed, suspended, paused and cut off, and messages
+// are duplicated, delayed and lost. Then the faults end.
+SliceOutcome run_with_short_epochs(uint64_t seed);
+
 struct DivergenceOutcome {
   bool has_outcome = false;
   bool has_divergent_histories = false;

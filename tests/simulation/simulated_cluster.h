@@ -71,6 +71,10 @@ struct SimulatedStore {
   std::function<void(size_t machine)>
       handle_write;  // Called after a write of a plan or of checkpoints, before its reply.
 
+  void add_checkpoints(const StoreCheckpoints& action) {
+    if (action.decisions.size() > checkpoints.size()) checkpoints = action.decisions;
+    if (action.tiles) tile_checkpoints[action.decisions.get_checksum()] = *action.tiles;
+  }
   // Of the first step without a stored decision.
   size_t count_stored_tiles() {
     return decode_range_set(tile_checkpoints[checkpoints.get_checksum()].finished_tiles()).size();
@@ -120,6 +124,7 @@ class SimulatedCluster {
   size_t prepared_shard_count = 0;  // The sum over steps and members of the shards that each counted.
   std::map<wire::Message::BodyCase, size_t> message_counts;
   size_t merge_count = 0;
+  size_t continued_tile_count = 0;  // The tiles that were finalized with a saved sum.
   // By machine: those that it has exchanged a message with, and when their connection opened.
   std::vector<std::map<size_t, Seconds>> contacts;
 

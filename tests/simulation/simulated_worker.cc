@@ -135,6 +135,10 @@ void SimulatedWorker::drain_worker() {
   schedule_reply(0, &Participant::drain_worker);
 }
 
+void SimulatedWorker::suspend_job() {
+  if (is_member()) schedule_reply(0, [](Participant& participant) { participant.requeue_job(0); });
+}
+
 void SimulatedWorker::receive_message(std::shared_ptr<ReceivedMessage> received) {
   schedule_event(0, [this, received = std::move(received)] {
     const auto handle_message = [this, &received](Participant& participant) {
@@ -183,10 +187,17 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
     partial_memory_.clear_usage();
   }
   event(*participant_);
+  const ParticipantState& state = participant_->get_state();
+  partial_memory_.record_saved_sums(state.history.get_token(state.get_epoch()), state.history.get_saved_sums());
   for (Action& action : participant_->take_actions()) {
     std::visit([this](auto& alternative) { perform_action(alternative); }, action);
   }
-  if (participant_->get_status() != Participant::Status::kActive) participant_.reset();
+  if (participant_->get_status() == Participant::Status::kActive) return;
+  // As JobEngine does, so that the job does not wait for a scan.
+  const bool needs_adoption =
+      participant_->is_leaving() && state.must_resume_job() && state.plan->get_content().is_requeued();
+  participant_.reset();
+  if (needs_adoption) accept_job();
 }
 
 void SimulatedWorker::perform_action(SendMessage& action) {
@@ -380,6 +391,8 @@ void SimulatedWorker::perform_action(const FinalizeTile& action) {
   if (cluster_.draw_number() < 0.9)
     finalized_groups_.emplace(step_index, layouts_.at(step_index).tiles[tile_index].group_index);
   ++cluster_.finalized_tile_count;
+  if (participant_->get_state().history.get_saved_sums().find_sum(action.task) != nullptr)
+    ++cluster_.continued_tile_count;
   cluster_.finished_tiles.emplace(step_index, action.task.tile_index);
   partial_memory_.record_inputs(action.token, action.task.tile_index, action.partials);
   schedule_merge(cluster_.draw_number(0.02), action.token, action.task.tile_index, action.partials.size(),
@@ -441,6 +454,7 @@ void SimulatedWorker::perform_action(const LoadStoreSnapshot& action) {
 
 void SimulatedWorker::perform_action(const StorePlan& action) {
   schedule_store_request([action, machine = machine_, &store = cluster_.store](bool is_answered) -> Event {
+    if (is_answered && action.checkpoints) store.add_checkpoints(*action.checkpoints);
     const PlanPointer winner = store.plans.try_emplace(action.plan->get_epoch(), action.plan).first->second;
     if (store.handle_write) store.handle_write(machine);
     return [=](Participant& participant) { participant.handle_plan_stored(is_answered ? winner : nullptr); };
@@ -449,8 +463,7 @@ void SimulatedWorker::perform_action(const StorePlan& action) {
 
 void SimulatedWorker::perform_action(const StoreCheckpoints& action) {
   schedule_store_request([action, machine = machine_, &store = cluster_.store](bool is_answered) -> Event {
-    if (is_answered && action.decisions.size() > store.checkpoints.size()) store.checkpoints = action.decisions;
-    if (is_answered && action.tiles) store.tile_checkpoints[action.decisions.get_checksum()] = *action.tiles;
+    if (is_answered) store.add_checkpoints(action);
     ++store.checkpoint_write_count;
     if (store.handle_write) store.handle_write(machine);
     return &Participant::handle_checkpoints_stored;

@@ -21,6 +21,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void receive_message(std::shared_ptr<ReceivedMessage> received);
   void report_connection_failure(Incarnation peer, bool is_terminated);
   void drain_worker();
+  // As a job of a higher priority does. Has no effect unless the worker is a member.
+  void suspend_job();
   // Queues one bulk message, and returns the time until it has been sent.
   Seconds reserve_uplink();
   [[nodiscard]] const Participant* get_participant() const { return participant_.get(); }

@@ -31,7 +31,8 @@ struct ReceivedMessage {
 struct PreparedStep {
   StepLayout layout;  // Has no tile after the job's last step.
   std::function<void(uint64_t key, ByteView entry, Bytes& merged)> merge_entry;  // See Step::merge_entry.
-  ColumnGroupSet stored_groups;  // This member has most of their blocks of its row group's rows.
+  ColumnGroupSet stored_groups;     // This member has most of their blocks of its row group's rows.
+  bool has_room_for_slices = true;  // The memory that PrepareStep::may_count_slices asks for is reserved.
 };
 
 struct TileComputed {
@@ -112,6 +113,7 @@ struct CancelTasks {};
 struct PrepareStep {
   StepToken token;
   DecisionLog decisions;
+  bool may_count_slices = false;  // Reserve estimate_slice_memory for the step.
 };
 
 // Find the parts of `tasks` that are not yet among their cached_parts. Reply: handle_lookup_result.

@@ -6,6 +6,8 @@ bool is_from_plan(const wire::Message& message, const Plan& plan) {
   return message.epoch() == plan.get_epoch() && message.plan_digest() == plan.get_digest();
 }
 
+bool is_from_round(const wire::Message& message, uint32_t round) { return message.round() == round; }
+
 bool is_first_partial(const RangeSet& merged_ids, uint32_t partial_id) { return !merged_ids.contains(partial_id); }
 
 bool are_rows_disjoint(const RangeSet& merged_rows, const RangeSet& added_rows) {

@@ -14,6 +14,10 @@ bool is_from_plan(const wire::Message& message, const Plan& plan);
 // Step check: `message` holds results of the step `step`, after the same decisions.
 bool is_from_step(const wire::Message& message, StepToken step);
 
+// Round check: `message` belongs to the round `round` of its step, whose partial sums and steal requests have ids of
+// their own.
+bool is_from_round(const wire::Message& message, uint32_t round);
+
 // Row coverage: the sender's partial sum `partial_id` was not merged.
 bool is_first_partial(const RangeSet& merged_ids, uint32_t partial_id);
 

@@ -3,14 +3,15 @@
 #include <map>
 #include <vector>
 
-#include "protocol/core/plan.h"
+#include "protocol/reduction/row_slice.h"
 
 namespace exactsplit {
 
-// One member's grid row, and the members in it that share their rows with that member in a step. Immutable.
+// One member's grid row, and the members in it that share their rows with that member in a step. All of its
+// rows are within one round's slice. Immutable.
 class GridRow {
  public:
-  GridRow(const Plan& plan, Slot slot, const StepLayout& layout);
+  GridRow(const Plan& plan, Slot slot, const StepLayout& layout, const RowSlice& slice);
 
   // Returns the member's row group, or only the member if no tile of the step has a holder there. Ascending.
   [[nodiscard]] const std::vector<Slot>& get_row_group() const { return row_group_; }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/reduction/step_lookup.h"
-
 namespace exactsplit {
 
 uint64_t PartialSums::count_bytes() const {
@@ -15,14 +13,15 @@ uint64_t PartialSums::count_bytes() const {
 StepSchedule::StepSchedule(StepToken step_token, const StepLayout& layout, const wire::Start& start,
                            PeerLinks& peer_links, ActionQueue& action_queue, MemberResources& member_resources)
     : token(step_token),
+      round(start.round()),
       links(peer_links),
       actions(action_queue),
       resources(member_resources),
-      grid_row(links.get_plan(), links.get_slot(), layout),
+      slice(links.get_plan(), layout, start),
+      grid_row(links.get_plan(), links.get_slot(), layout, slice),
       shard_setup_cost(layout.shard_setup_cost),
       ordering_seconds_per_row(layout.ordering_seconds_per_row) {
-  for (const TileTask& task : list_unfinished_tasks(layout, start))
-    tiles.push_back({task, layout.tiles[task.tile_index]});
+  for (const TileTask& task : slice.get_tasks()) tiles.push_back({task, layout.tiles[task.tile_index]});
 }
 
 std::optional<size_t> StepSchedule::find_position(uint32_t tile_index) const {
@@ -42,12 +41,13 @@ Slot StepSchedule::find_first_merger(size_t position) const {
 }
 
 void StepSchedule::send_message(Slot peer, wire::Message message, Bytes payload) const {
+  message.set_round(round);
   links.send_message(peer, token, std::move(message), std::move(payload));
 }
 
-uint64_t StepSchedule::get_window_bytes() const {
-  const wire::Plan& plan = links.get_plan().get_content();
-  return plan.window_bytes() != 0 ? plan.window_bytes() : plan.initial_capacity().credit_bytes();
+uint64_t get_window_bytes(const Plan& plan) {
+  const wire::Plan& content = plan.get_content();
+  return content.window_bytes() != 0 ? content.window_bytes() : content.initial_capacity().credit_bytes();
 }
 
 }  // namespace exactsplit

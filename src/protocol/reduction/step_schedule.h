@@ -27,7 +27,7 @@ struct MemberResources {
   std::function<bool()> is_scan_busy = [] { return false; };
 };
 
-// An unfinished tile. Its position among a step's unfinished tiles is the same on all members of an epoch.
+// An unfinished tile. Its position among the tiles of a round is the same on all members.
 struct ScheduledTile {
   TileTask task;
   TileLayout layout;
@@ -41,9 +41,12 @@ struct PartialSums {
   [[nodiscard]] uint64_t count_bytes() const;
 };
 
-// What the parts of a TileReducer share. Constant for one step in one epoch, except for `resources`.
+// Returns the credit window of each member.
+uint64_t get_window_bytes(const Plan& plan);
+
+// What the parts of a TileReducer share. Constant for one round, except for `resources`.
 struct StepSchedule {
-  // `start` lists the tiles to skip and the cached parts. The other references must outlive the schedule.
+  // `start` has the tiles to skip, the cached parts and the slice. The other references must outlive the schedule.
   StepSchedule(StepToken step_token, const StepLayout& layout, const wire::Start& start, PeerLinks& peer_links,
                ActionQueue& action_queue, MemberResources& member_resources);
 
@@ -55,17 +58,19 @@ struct StepSchedule {
 
   // Admission reserves three credit windows for partial sums, which these limits divide.
   // A member's own results, until their merger has passed them on.
-  [[nodiscard]] uint64_t get_window_bytes() const;
+  [[nodiscard]] uint64_t get_window_bytes() const { return exactsplit::get_window_bytes(links.get_plan()); }
   // The same, with the results of stolen tasks.
   [[nodiscard]] uint64_t get_stealing_window_bytes() const { return get_window_bytes() * 3 / 2; }
   // What a merger receives after offers, and again what all its peers together may send without one.
   [[nodiscard]] uint64_t get_receive_bytes() const { return get_window_bytes() * 3 / 4; }
 
   StepToken token;
+  uint32_t round = 0;
   PeerLinks& links;
   ActionQueue& actions;
   MemberResources& resources;
   std::vector<ScheduledTile> tiles;  // By position.
+  RowSlice slice;
   GridRow grid_row;
   double shard_setup_cost = 0;
   Seconds ordering_seconds_per_row = 0;

@@ -23,7 +23,8 @@ StepSequencer::StepSequencer(PeerLinks& links, JobHistory& history, ActionQueue&
       reports_early_(links.get_plan().get_content().churn().has_departure_interval() &&
                      links.get_decision_links().parent && links.get_decision_links().children.empty() &&
                      history.get_step_index() == 0 && history.get_finished_tiles().empty()),
-      initial_decisions_(history.get_decisions()) {
+      initial_decisions_(history.get_decisions()),
+      may_count_slices_(may_count_slices(links.get_plan())) {
   wire::Message message;
   const std::vector<uint64_t>& checksums = initial_decisions_.get_checksums();
   message.mutable_sync()->mutable_history_checksums()->Assign(checksums.begin(), checksums.end());
@@ -100,9 +101,10 @@ void StepSequencer::handle_result_backup(Slot sender, const wire::Report& backup
 void StepSequencer::handle_tile_message(ReceivedMessage received) {
   const wire::Message& message = received.message;
   if (message.step_index() < history_.get_step_index()) return;
-  if (!reducer_ || message.step_index() > history_.get_step_index()) {
+  if (!reducer_ || message.step_index() > history_.get_step_index() || message.round() > start_.round()) {
     if (!message.has_heartbeat()) early_messages_.push_back(std::move(received));
-  } else if (message.has_heartbeat() || is_from_step(message, get_token())) {
+  } else if (message.has_heartbeat() ||
+             (is_from_step(message, get_token()) && is_from_round(message, start_.round()))) {
     reducer_->handle_message(*links_.get_plan().find_slot(received.sender.incarnation), message,
                              std::move(received.payload));
   }
@@ -192,6 +194,7 @@ void StepSequencer::advance_state() {
   if (child_reports_.size() == tree.children.size() && reducer_->has_sent_all_tiles() &&
       covers_all_tiles(history_.get_finished_tiles(), required_tiles_)) {
     finish_round();
+    advance_state();  // The root's next slice awaits no event.
   }
 }
 
@@ -200,7 +203,7 @@ bool StepSequencer::prepare_step() {
     requested_step_ = get_token();
     lookup_.reset();
     step_.reset();
-    actions_.emplace_back(PrepareStep{get_token(), history_.get_decisions()});
+    actions_.emplace_back(PrepareStep{get_token(), history_.get_decisions(), may_count_slices_});
   }
   return step_.has_value();
 }
@@ -219,6 +222,7 @@ bool StepSequencer::load_checkpoint() {
 
 void StepSequencer::start_step(wire::Start start) {
   state_ = State::kStarting;
+  if (started_step_index_ && started_step_index_ != history_.get_step_index()) may_count_slices_ = false;
   started_step_index_ = history_.get_step_index();
   reducer_.reset();
   backup_tiles_ = {};
@@ -227,15 +231,59 @@ void StepSequencer::start_step(wire::Start start) {
   if (!links_.get_decision_links().parent) add_to_backup(history_.get_finished_tiles(), history_.get_entries());
   start_ = std::move(start);
   start_.clear_decisions();
-  if (!links_.get_decision_links().parent)
+  if (!links_.get_decision_links().parent) {
     *start_.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
-  for (const Slot child : links_.get_decision_links().children) {
-    wire::Message message;
-    wire::Start& child_start = *(start_.round() == 0 ? message.mutable_start() : message.mutable_next_round()) = start_;
-    *child_start.mutable_decisions() = history_.get_decisions().encode_difference(history_checksums_.at(child));
-    links_.send_message(child, get_token(), std::move(message));
+    if (start_.ends_lookup()) choose_slice(start_);
   }
+  if (start_.ends_lookup()) adopt_saved_sums();
+  for (const Slot child : links_.get_decision_links().children) send_start(child);
   prepare_step();
+}
+
+void StepSequencer::choose_slice(wire::Start& start) {
+  if (slice_row_count_ == 0) return;
+  const Plan& plan = links_.get_plan();
+  SavedSums sums = history_.take_saved_sums();
+  const std::vector<TileTask> tasks = list_unfinished_tasks(step_->layout, start);
+  for (const TileTask& task : tasks) {
+    std::optional<wire::SavedSum> sum = sums.take_sum(task);
+    if (!sum) continue;
+    sum->set_owner(plan.get_row_groups().find_owner(step_->layout.tiles[task.tile_index]));
+    *start.add_saved_sums() = *std::move(sum);
+  }
+  // The epoch has then lasted longer than a whole tile takes.
+  const bool has_all_rows = std::ranges::all_of(plan.get_topology().get_members(),
+                                                [&](Slot slot) { return plan.count_rows(slot) <= slice_row_count_; });
+  if (tasks.empty() || (has_all_rows && start.saved_sums().empty())) return;
+  start.set_slice_row_count(slice_row_count_);
+  if (!has_all_rows) slice_row_count_ = compute_next_slice_row_count(slice_row_count_);
+}
+
+void StepSequencer::adopt_saved_sums() {
+  history_.take_saved_sums();
+  for (wire::SavedSum& sum : *start_.mutable_saved_sums()) {
+    if (!sum.has_partial()) continue;
+    const std::unique_ptr<Bytes> partial(sum.release_partial());
+    wire::SavedSum complete_sum = sum;
+    complete_sum.set_partial(std::move(*partial));
+    history_.add_saved_sum(std::move(complete_sum));
+  }
+}
+
+// A saved sum goes to the tile's owner, and to one child of the root, so that it outlasts any one member.
+void StepSequencer::send_start(Slot child) {
+  const TreeLinks& tree = links_.get_decision_links();
+  wire::Message message;
+  wire::Start& start = *(start_.round() == 0 ? message.mutable_start() : message.mutable_next_round()) = start_;
+  *start.mutable_decisions() = history_.get_decisions().encode_difference(history_checksums_.at(child));
+  for (wire::SavedSum& sum : *start.mutable_saved_sums()) {
+    const bool is_backup = !tree.parent && sum.owner() == links_.get_slot() && child == tree.children.back();
+    if (!is_backup && !links_.get_plan().get_topology().is_in_decision_subtree(sum.owner(), child)) continue;
+    const wire::SavedSum* own_sum = history_.get_saved_sums().find_sum(
+        {.tile_index = sum.tile_index(), .cached_parts = PartSet(sum.cached_parts())});
+    if (own_sum != nullptr) sum.set_partial(own_sum->partial());
+  }
+  links_.send_message(child, get_token(), std::move(message));
 }
 
 void StepSequencer::begin_round() {
@@ -277,7 +325,8 @@ void StepSequencer::start_reduction() {
   history_.add_results(*step_, {}, start_.entries());
   const Topology& topology = links_.get_plan().get_topology();
   required_tiles_ = {};
-  for (size_t tile_index = 0; tile_index < step_->layout.tiles.size(); ++tile_index) {
+  // A slice need not finish a tile.
+  for (size_t tile_index = 0; tile_index < step_->layout.tiles.size() && start_.slice_row_count() == 0; ++tile_index) {
     const Slot owner = links_.get_plan().get_row_groups().find_owner(step_->layout.tiles[tile_index]);
     if (topology.is_in_decision_subtree(owner, links_.get_slot())) required_tiles_.insert(tile_index);
   }
@@ -295,6 +344,8 @@ void StepSequencer::merge_child_results() {
   for (auto& [child, message] : child_reports_) {
     if (!is_from_step(message, get_token())) continue;
     history_.add_results(*step_, message.report().finished_tiles(), message.report().entries());
+    for (wire::SavedSum& sum : *message.mutable_report()->mutable_saved_sums()) history_.add_saved_sum(std::move(sum));
+    message.mutable_report()->clear_saved_sums();
     message.mutable_report()->clear_entries();
     message.mutable_report()->clear_finished_tiles();
   }
@@ -323,12 +374,47 @@ void StepSequencer::finish_round() {
     }
     *report.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
     *report.mutable_entries() = encode_entries(history_.get_entries());
+    write_saved_sums(report);
     return send_report(std::move(report));
   }
-  if (!is_sync) return decide_step(report);
-  const wire::TileCheckpoint checkpoint = std::exchange(checkpoint_, {});
+  if (is_sync) return finish_synchronization();
+  if (start_.slice_row_count() != 0 &&
+      !covers_all_tiles(history_.get_finished_tiles(), RangeSet({0, step_->layout.tiles.size()}))) {
+    return start_next_slice();
+  }
+  decide_step(report);
+}
+
+// Omits the sums of start_, which the root has.
+void StepSequencer::write_saved_sums(wire::Report& report) const {
+  for (const auto& [key, sum] : history_.get_saved_sums().get_sums()) {
+    const auto known_sum = std::ranges::find(start_.saved_sums(), sum.tile_index(), &wire::SavedSum::tile_index);
+    if (known_sum == start_.saved_sums().end() || decode_range_set(known_sum->rows()) != decode_range_set(sum.rows()))
+      *report.add_saved_sums() = sum;
+  }
+}
+
+// The members have the entries of the cached parts from the step's first slice.
+void StepSequencer::start_next_slice() {
+  wire::Start start;
+  start.set_round(start_.round() + 1);
+  start.set_ends_lookup(true);
+  *start.mutable_cached_parts() = start_.cached_parts();
+  start_step(std::move(start));
+}
+
+void StepSequencer::finish_synchronization() {
+  wire::TileCheckpoint checkpoint = std::exchange(checkpoint_, {});
   history_.add_results(*step_, checkpoint.finished_tiles(), checkpoint.entries());
+  for (wire::SavedSum& sum : *checkpoint.mutable_saved_sums()) history_.add_saved_sum(std::move(sum));
   history_.set_root_epoch(get_token().epoch);
+  const bool is_stalled = checkpoint.is_stalled() || !history_.get_saved_sums().empty() ||
+                          is_step_stalled(links_.get_plan(), step_->layout);
+  // A tile that stores blocks keeps its progress as those blocks.
+  if (is_stalled && may_count_slices_ && step_->has_room_for_slices &&
+      std::ranges::none_of(step_->layout.tiles, &TileLayout::stores_blocks)) {
+    slice_row_count_ = compute_first_slice_row_count(links_.get_plan());
+  }
   wire::Start start;
   *start.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
   start.set_ends_lookup(!StepLookup::is_lookup_round(step_->layout, start));  // For members that report early.
@@ -348,6 +434,7 @@ void StepSequencer::decide_step(const wire::Report& report) {
   *start.mutable_summary() = summarize_step(report.statistics());
   if (lookup_) lookup_->write_summary(*start.mutable_summary());
   history_.decide_step(*step_);
+  slice_row_count_ = 0;
   actions_.emplace_back(RecordStatistics{start.summary(), {report.statistics().begin(), report.statistics().end()}});
   start_step(std::move(start));
 }

@@ -17,6 +17,8 @@ namespace exactsplit {
 //   2. Start goes down with the decisions that each child lacks, which replace those of another history. If tiles have
 //      parts, StepLookup's rounds follow, each with Reports and another Start. Then the members reduce the other tiles.
 //   3. Reports bring the winners up. The root decides when they cover every tile, and continues at 2.
+// If earlier epochs have been too short for the tiles of this epoch's first step, that step has further rounds, each of
+// which reduces a growing RowSlice. Their Reports and Starts carry the saved sums, as do those of 1.
 // Not thread-safe.
 class StepSequencer {
  public:
@@ -59,11 +61,20 @@ class StepSequencer {
   // requests it otherwise.
   bool load_checkpoint();
   void start_step(wire::Start start);
+  // Only for the root. Adds the next slice to `start`, whose other fields are complete, if the step needs one.
+  void choose_slice(wire::Start& start);
+  // Replaces the history's saved sums with those of start_, which keeps only their rows.
+  void adopt_saved_sums();
+  void send_start(Slot child);
   void begin_round();
   void finish_lookup_round();
   void start_reduction();
   void add_to_backup(const RangeSet& tiles, const ResultEntries& entries);
   void finish_round();
+  // Only for the root.
+  void finish_synchronization();
+  void start_next_slice();
+  void write_saved_sums(wire::Report& report) const;
   void send_report(wire::Report report);
   // Only for the root. `report` has the statistics of all members.
   void decide_step(const wire::Report& report);
@@ -90,6 +101,8 @@ class StepSequencer {
   Seconds lookup_seconds_ = 0;                  // Since that round.
   std::optional<wire::Start> delayed_start_;    // Of the root's next lookup round, which waits for another job.
   Seconds delayed_start_time_ = 0;              // As a value of lookup_seconds_.
+  bool may_count_slices_;                       // False after the epoch's first step.
+  uint64_t slice_row_count_ = 0;                // Of the root's next Start that ends the lookup.
   RangeSet required_tiles_;
   RangeSet backup_tiles_;
   std::set<uint64_t> backup_keys_;  // Of all entries of backup_tiles_.

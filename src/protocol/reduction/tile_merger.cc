@@ -6,15 +6,28 @@
 
 namespace exactsplit {
 
-TileMerger::TileMerger(const StepSchedule& schedule, PartialSender& sender) : schedule_(schedule), sender_(sender) {
+TileMerger::TileMerger(const StepSchedule& schedule, PartialSender& sender, JobHistory& history)
+    : schedule_(schedule), sender_(sender), history_(history) {
   const auto is_in_other_row = [&](Slot child) { return !schedule.grid_row.contains(child); };
   for (size_t position = 0; position < schedule.tiles.size(); ++position) {
     if (schedule.find_first_merger(position) != schedule.links.get_slot()) continue;
     const TreeLinks& links = schedule.get_links(position);
     tiles_[position].missing_child_count = std::ranges::count_if(links.children, is_in_other_row);
     if (links.parent) ++unsent_count_;
+    if (!links.parent && !schedule.slice.get_saved_rows().empty()) add_saved_input(position);
     merge_if_complete(position);  // The grid row may have no rows.
   }
+}
+
+void TileMerger::add_saved_input(size_t position) {
+  const TileTask& task = schedule_.tiles[position].task;
+  const wire::SavedSum* sum = history_.get_saved_sums().find_sum(task);
+  const RangeSet rows = sum == nullptr ? RangeSet() : decode_range_set(sum->rows());
+  if (sum == nullptr || rows != schedule_.slice.get_saved_rows()) {
+    throw_internal("cannot continue tile_index={}: its saved sum covers rows {}, expected {}", task.tile_index,
+                   rows.to_string(), schedule_.slice.get_saved_rows().to_string());
+  }
+  tiles_.at(position).sums = {rows, {sum->partial()}};
 }
 
 TileMerger::Tile* TileMerger::find_incomplete_tile(std::optional<size_t> position) {
@@ -96,11 +109,12 @@ void TileMerger::merge_if_complete(size_t position) {
     return;
   }
   tile.is_complete = true;
-  if (schedule_.get_links(position).parent) {
-    return tile.sums.partials.size() > 1 ? start_merge(position) : send_tile(position);
+  const Plan& plan = schedule_.links.get_plan();
+  const bool needs_further_slice = !schedule_.slice.is_whole_step() && !covers_all_rows(tile.sums.rows, plan);
+  if (schedule_.get_links(position).parent || needs_further_slice) {
+    return tile.sums.partials.size() > 1 ? start_merge(position) : forward_tile(position);
   }
   const TileTask& task = schedule_.tiles[position].task;
-  const Plan& plan = schedule_.links.get_plan();
   if (!covers_all_rows(tile.sums.rows, plan)) {
     throw_internal("cannot finalize tile_index={}: merged rows {}, expected row_count={}", task.tile_index,
                    tile.sums.rows.to_string(), plan.get_content().job().row_count());
@@ -131,7 +145,7 @@ void TileMerger::handle_tile_merged(size_t position, Bytes partial) {
   Tile& tile = tiles_.at(position);
   const uint64_t size_bytes = partial.size();
   tile.sums.partials.push_back(std::move(partial));
-  if (!std::exchange(tile.is_folding, false)) return send_tile(position);
+  if (!std::exchange(tile.is_folding, false)) return forward_tile(position);
   release_inputs(tile, tile.folded_release_count);
   tile.accepted_bytes = tile.folded_bytes = size_bytes;
   accepted_bytes_ += size_bytes;
@@ -140,6 +154,22 @@ void TileMerger::handle_tile_merged(size_t position, Bytes partial) {
 
 void TileMerger::handle_tile_finalized(size_t position) {
   --running_task_count_;
+  erase_tile(position);
+}
+
+void TileMerger::forward_tile(size_t position) {
+  return schedule_.get_links(position).parent ? send_tile(position) : save_tile(position);
+}
+
+void TileMerger::save_tile(size_t position) {
+  const TileTask& task = schedule_.tiles[position].task;
+  PartialSums& sums = tiles_.at(position).sums;
+  wire::SavedSum sum;
+  sum.set_tile_index(task.tile_index);
+  sum.set_cached_parts(task.cached_parts.get_bitmap());
+  *sum.mutable_rows() = encode_range_set(sums.rows);
+  sum.set_partial(std::move(sums.partials.at(0)));
+  history_.add_saved_sum(std::move(sum));
   erase_tile(position);
 }
 

@@ -4,19 +4,21 @@
 #include <map>
 #include <vector>
 
+#include "protocol/core/job_history.h"
 #include "protocol/reduction/partial_sender.h"
 
 namespace exactsplit {
 
 // Sums the tiles of which a member is a merger or the owner, and passes them on. A tile is complete when its inputs
 // cover the rows of the member's grid row, whoever counted them, and each child in another grid row has sent its sum.
+// In a slice, the owner begins with the tile's saved sum, and saves the result unless it has all rows.
 //
 // Inputs are usually decoded once, in one merge. Offered inputs are accepted only for the lowest incomplete tile, and
 // if that tile alone exceeds their memory, its inputs so far are folded into one. Not thread-safe.
 class TileMerger {
  public:
   // The arguments must outlive the merger.
-  TileMerger(const StepSchedule& schedule, PartialSender& sender);
+  TileMerger(const StepSchedule& schedule, PartialSender& sender, JobHistory& history);
 
   // Adds the result of a local task. Calls `release` when its memory is free.
   void add_local_input(size_t position, PartialSums sums, std::function<void()> release);
@@ -31,6 +33,8 @@ class TileMerger {
 
   [[nodiscard]] bool has_running_task() const { return running_task_count_ != 0; }
   [[nodiscard]] bool has_unsent_tile() const { return unsent_count_ != 0; }
+  // True until every tile is sent, saved or finalized.
+  [[nodiscard]] bool has_tile() const { return !tiles_.empty(); }
 
  private:
   using PartialKey = std::pair<Slot, uint32_t>;  // The sender and its partial_id.
@@ -50,10 +54,14 @@ class TileMerger {
 
   // Returns null unless the tile is incomplete here.
   Tile* find_incomplete_tile(std::optional<size_t> position);
+  void add_saved_input(size_t position);
   void add_input(size_t position, PartialSums sums, std::function<void()> release);
   void merge_if_complete(size_t position);
   void start_merge(size_t position);
   void fold_inputs(size_t position);
+  // Sends a complete tile with at most one partial to the parent. The owner saves it instead.
+  void forward_tile(size_t position);
+  void save_tile(size_t position);
   void send_tile(size_t position);
   void erase_tile(size_t position);
   // Releases the first `input_count` inputs, which include all accepted ones.
@@ -61,7 +69,8 @@ class TileMerger {
 
   const StepSchedule& schedule_;
   PartialSender& sender_;
-  std::map<size_t, Tile> tiles_;          // By position, until they are sent or finalized.
+  JobHistory& history_;
+  std::map<size_t, Tile> tiles_;          // By position, until they are sent, saved or finalized.
   std::map<Slot, RangeSet> offered_ids_;  // By sender.
   std::map<Slot, RangeSet> received_ids_;
   uint64_t accepted_bytes_ = 0;

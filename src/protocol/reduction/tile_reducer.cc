@@ -8,13 +8,14 @@ TileReducer::TileReducer(StepToken token, const StepLayout& layout, const wire::
       steal_handler_(schedule_, tasks_),
       stealer_(schedule_, tasks_),
       sender_(schedule_),
-      merger_(schedule_, sender_) {
+      merger_(schedule_, sender_, context.history) {
   advance_tiles();
 }
 
 bool TileReducer::has_sent_all_tiles() const {
   return tasks_.get_queue().empty() && !tasks_.has_running_task() && local_merges_.empty() &&
-         !sender_.has_unsent_partial() && !merger_.has_unsent_tile();
+         !sender_.has_unsent_partial() &&
+         !(schedule_.slice.is_whole_step() ? merger_.has_unsent_tile() : merger_.has_tile());
 }
 
 bool TileReducer::has_pending_task() const {

@@ -18,8 +18,8 @@ struct EpochContext {
   MemberResources resources;
 };
 
-// One member's part in the unfinished tiles of one step, in one epoch: it counts its own and stolen tasks, sends each
-// result to the tile's merger in its grid row, and merges other tiles. Not thread-safe.
+// One member's part in one round of a step, which has all unfinished tiles or a slice: it counts its own and stolen
+// tasks, sends each result to the tile's merger in its grid row, and merges other tiles. Not thread-safe.
 class TileReducer {
  public:
   // `context` must outlive the reducer. `start` lists the tiles to skip and the retained groups.
@@ -33,12 +33,15 @@ class TileReducer {
   void handle_result(TaskResult result);
   void advance_time(Seconds elapsed);
 
-  // True when the member has no task left, and has sent every sum that another member needs.
+  // True when the member has no task left, and has sent every sum that another member needs. In a slice, it has also
+  // saved or finalized its own tiles.
   [[nodiscard]] bool has_sent_all_tiles() const;
-  // Returns the number of tiles from the lowest one that this member has yet to count.
+  // Returns the number of tiles from the lowest one that this member has yet to count over all of its rows.
   [[nodiscard]] size_t get_unacknowledged_count() const {
-    return schedule_.tiles.size() - tasks_.get_lowest_position();
+    return schedule_.slice.get_unfinished_tile_count() -
+           (schedule_.slice.is_whole_step() ? tasks_.get_lowest_position() : 0);
   }
+  [[nodiscard]] uint32_t get_round() const { return schedule_.round; }
   [[nodiscard]] bool has_tiles_beyond_window() const { return tasks_.is_window_full(); }
   [[nodiscard]] bool has_pending_task() const;
   [[nodiscard]] Seconds estimate_backlog() const { return steal_handler_.estimate_backlog(); }

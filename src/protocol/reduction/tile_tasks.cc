@@ -21,6 +21,16 @@ constexpr size_t kMaxShortStepTaskCount = 32;
 // A part has at most this share of a row group's rows until the step's speed is known.
 constexpr double kFirstPartShare = 1.0 / 6;
 
+// Returns the parts of `shards` that are in `rows`.
+std::vector<RowRange> intersect_shards(std::span<const RowRange> shards, const RangeSet& rows) {
+  std::vector<RowRange> parts;
+  for (const RowRange shard : shards) {
+    const RangeSet intersection = rows.compute_intersection(RangeSet(shard));
+    std::ranges::copy(intersection.get_ranges(), std::back_inserter(parts));
+  }
+  return parts;
+}
+
 }  // namespace
 
 std::vector<RowRange> select_shards(std::span<const RowRange> shards, const RangeSet& rows) {
@@ -42,6 +52,8 @@ TileTasks::TileTasks(const StepSchedule& schedule) : schedule_(schedule) {
                         std::back_inserter(*shared_shards_));
     }
   }
+  if (!schedule.slice.is_whole_step())
+    sliced_shards_ = intersect_shards(get_shards(), schedule.grid_row.get_row_group_input());
   AnnounceTiles announcement{.shards = get_shards()};
   for (size_t position = 0; position < schedule.tiles.size(); ++position) {
     max_result_bytes_ = std::max(max_result_bytes_, estimate_result_size(position));
@@ -70,7 +82,7 @@ TileTasks::TileTasks(const StepSchedule& schedule) : schedule_(schedule) {
 
 bool TileTasks::is_step_short() const {
   // The last tile finishes late, so its index also tells the step's size in a later epoch.
-  return shared_shards_ && !schedule_.tiles.empty() &&
+  return shared_shards_ && !schedule_.tiles.empty() && schedule_.slice.is_whole_step() &&
          schedule_.tiles.back().task.tile_index < kMaxShortStepTaskCount * schedule_.grid_row.get_row_group().size();
 }
 

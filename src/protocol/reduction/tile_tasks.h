@@ -28,8 +28,9 @@ class TileTasks {
   // `schedule` must outlive this object.
   explicit TileTasks(const StepSchedule& schedule);
 
-  // Of the row group, beginning with the member's own.
+  // Of the row group, beginning with the member's own. They are cut to the round's slice.
   [[nodiscard]] const std::vector<RowRange>& get_shards() const {
+    if (sliced_shards_) return *sliced_shards_;
     return shared_shards_ ? *shared_shards_ : schedule_.resources.shards;
   }
   // The tasks that have not started, by position.
@@ -99,6 +100,7 @@ class TileTasks {
 
   const StepSchedule& schedule_;
   std::optional<std::vector<RowRange>> shared_shards_;  // Absent in a row group of one.
+  std::optional<std::vector<RowRange>> sliced_shards_;  // Absent if the slice is the whole step.
   std::deque<CountingTask> queue_;
   bool splits_tasks_ = false;
   bool defers_ordering_ = false;

@@ -35,6 +35,15 @@ std::string format_decision_name(size_t step_index, uint64_t previous_checksum, 
   return fmt::format("{}{:016x}", identify_step(step_index, previous_checksum), checksum);
 }
 
+// A later checkpoint of a step has a greater name. Saved sums may be discarded, so their epoch precedes their size.
+std::string format_tile_checkpoint_name(const wire::TileCheckpoint& checkpoint, uint64_t epoch) {
+  const std::string name = append_number("", decode_range_set(checkpoint.finished_tiles()).size());
+  if (checkpoint.saved_sums().empty()) return checkpoint.is_stalled() ? name + "-" + append_number("", 0) : name;
+  uint64_t row_count = 0;
+  for (const wire::SavedSum& sum : checkpoint.saved_sums()) row_count += decode_range_set(sum.rows()).size();
+  return fmt::format("{}-{:010}-{:020}", name, epoch, row_count);
+}
+
 // Returns the keys of the longest path from the root of that tree. `entries` are in key order, and so in step order.
 std::vector<std::string> find_longest_history(const std::vector<StoreEntry>& entries, size_t prefix_size) {
   constexpr size_t kChecksumDigitCount = 16;
@@ -175,7 +184,7 @@ void RecoveryStore::store_checkpoints(const Plan& plan, const StoreCheckpoints& 
   }
   if (!checkpoints.tiles) return;
   const std::string step_prefix = get_tile_prefix(plan) + identify_next_step(decisions);
-  const std::string key = append_number(step_prefix, decode_range_set(checkpoints.tiles->finished_tiles()).size());
+  const std::string key = step_prefix + format_tile_checkpoint_name(*checkpoints.tiles, plan.get_epoch());
   checkpoints.tiles->set_key(key);
   store_.put_without_barrier(key, checkpoints.tiles->SerializeAsString());
   // A former root may still write, so later keys stay.

@@ -191,8 +191,11 @@ void StepExecutor::start_action(PrepareStep action) {
   const uint64_t exchange_generation = exchange_.end_step();
   const StepToken token = action.token;
   resources_.event_loop.run_blocking(guard_task<std::lock_guard<std::mutex>>(
-      preparation_mutex_, token, {}, [=, this, epoch = epoch_, decisions = std::move(action.decisions)] {
-        PreparedStep step = prepare_step(epoch, decisions);
+      preparation_mutex_, token, {}, [=, this, epoch = epoch_, action = std::move(action)] {
+        slice_charge_.reset();
+        PreparedStep step = prepare_step(epoch, action.decisions);
+        step.has_room_for_slices =
+            action.may_count_slices && try_reserve_slices(estimate_slice_memory(*epoch.plan, step.layout));
         // At width 1, a member asks only for rows that it has stolen, and can read.
         const bool shares_rows = epoch.plan->get_row_groups().get_width() > 1;
         exchange_.begin_step(
@@ -248,6 +251,11 @@ void StepExecutor::reserve_large_tiles(const StepLayout& layout) {
                                        .subject = "partial sums, which are sized for its first workers,",
                                        .remedy = "submit it again"});
   large_tile_charge_ = context_->cache->try_reserve(size_bytes);
+}
+
+bool StepExecutor::try_reserve_slices(uint64_t size_bytes) {
+  if (size_bytes != 0) slice_charge_ = context_->cache->try_reserve(size_bytes);
+  return size_bytes == 0 || slice_charge_.has_value();
 }
 
 void StepExecutor::start_action(LookUpTiles action) {

@@ -83,6 +83,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   void begin_epoch(const BeginEpoch& epoch);
   PreparedStep prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions);
   void reserve_large_tiles(const StepLayout& layout);
+  // Returns whether there is room for `size_bytes` of saved sums.
+  bool try_reserve_slices(uint64_t size_bytes);
   void replace_read_plan(std::shared_ptr<ReadPlan> plan, std::shared_ptr<BlockLoader> block_loader = nullptr);
   void advance_program(const DecisionLog& decisions);
 
@@ -113,6 +115,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::optional<Reservation> shard_list_charge_;
   uint64_t recorded_epoch_ = 0;  // In the last two.
   std::optional<Reservation> large_tile_charge_;
+  std::optional<Reservation> slice_charge_;
   std::shared_ptr<void> request_rate_share_;  // Used only on the event loop.
   std::unique_ptr<JobProgram> program_;
   std::unique_ptr<Step> step_;
