@@ -67,7 +67,8 @@ void JobSaver::store_checkpoints_when_due() {
   const Timeouts timeouts = state_.get_timeouts();
   const JobHistory& history = state_.history;
   if (std::exchange(step_index_, history.get_step_index()) != history.get_step_index()) step_start_time_ = state_.now;
-  if (state_.now < timeouts.failure / 2) return;
+  // A job with saved sums is not short, but its members may be replaced sooner than that.
+  if (state_.now < timeouts.failure / 2 && history.get_saved_sums().empty()) return;
   const bool is_tile_due = state_.now >= next_tile_checkpoint_time_;
   const std::pair counts(step_index_, is_tile_due ? history.get_finished_tiles().size() : 0);
   const uint64_t saved_row_count = is_tile_due ? history.get_saved_sums().count_rows() : 0;

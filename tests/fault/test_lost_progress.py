@@ -1,4 +1,4 @@
-"""Known bugs: a suspension or a new epoch discards the running tile, so a step with few large tiles never ends."""
+"""A step with few large tiles ends although suspensions or replacements of workers interrupt each of them."""
 
 import itertools
 
@@ -28,7 +28,6 @@ def has_finished_tile(worker, job_path):
     return status["state"] == "succeeded" or progress.get("step_index") or progress.get("finished_tile_count")
 
 
-@pytest.mark.xfail(strict=False, reason="a checkpoint has only finished tiles, and the first step has one")
 def test_job_advances_between_short_jobs_of_high_priority(tmp_path):
     row_count = 150_000_000
     with Deployment(tmp_path) as deployment:
@@ -46,7 +45,6 @@ def test_job_advances_between_short_jobs_of_high_priority(tmp_path):
         assert has_finished_tile(worker, job_path), worker.request_document(job_path)
 
 
-@pytest.mark.xfail(strict=False, reason="each epoch discards all partial sums")
 @pytest.mark.parametrize(
     ("phase", "row_count", "feature_count", "members"),
     [("level 0", 40_000_000, 12, {}), ("fingerprint", 5_000_000, 200, {"fingerprint_version": 1})],
