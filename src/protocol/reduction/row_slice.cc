@@ -49,6 +49,7 @@ RowSlice::RowSlice(const Plan& plan, const StepLayout& layout, const wire::Start
   std::map<uint32_t, RangeSet> saved_rows;  // By tile_index.
   for (const wire::SavedSum& sum : start.saved_sums()) saved_rows[sum.tile_index()] = decode_range_set(sum.rows());
   std::vector<const RangeSet*> row_sets;
+  row_sets.reserve(tasks_.size());
   for (const TileTask& task : tasks_) row_sets.push_back(&saved_rows[task.tile_index]);
   std::ranges::stable_sort(row_sets, {}, &RangeSet::size);
   // A member has one list of shards for all tasks of a round, so their saved rows must be equal. Tiles that lag first
