@@ -12,7 +12,12 @@ constexpr double kTileCheckpointBytesPerSecond = 4 << 20;
 // A long step risks this part of its age, so its number of checkpoints grows only logarithmically.
 constexpr double kTileCheckpointIntervalPerAge = 0.02;
 
-// Encoding and storing a checkpoint copies it three times, while the step's tasks use their memory.
+// Encoding and storing a checkpoint copies it, while the step's tasks use their memory.
+constexpr uint64_t kCheckpointCopyCount = 3;
+// After this many epochs in a row without progress, a checkpoint is worth evicting cached data.
+constexpr uint32_t kMinStalledEpochCount = 2;
+
+// Larger entries need a reservation.
 uint64_t get_max_tile_checkpoint_bytes(const Plan& plan) {
   return std::max(uint64_t{1} << 20, plan.get_content().initial_capacity().credit_bytes() / 4);
 }
@@ -24,6 +29,12 @@ uint64_t count_bytes(const ResultEntries& entries) {
 }
 
 }  // namespace
+
+uint64_t estimate_checkpoint_memory(const Plan& plan, const wire::TileCheckpoint& checkpoint) {
+  uint64_t size_bytes = 0;
+  for (const auto& entry : checkpoint.entries().entries()) size_bytes += sizeof(entry.key()) + entry.value().size();
+  return size_bytes > get_max_tile_checkpoint_bytes(plan) ? kCheckpointCopyCount * size_bytes : 0;
+}
 
 double JobSaver::get_rank() const {
   const std::optional<Slot> slot = state_.find_own_slot();
@@ -49,7 +60,6 @@ void JobSaver::advance_time() {
 
 std::shared_ptr<wire::TileCheckpoint> JobSaver::create_tile_checkpoint() const {
   const JobHistory& history = state_.history;
-  if (count_bytes(history.get_entries()) > get_max_tile_checkpoint_bytes(*state_.plan)) return nullptr;
   auto checkpoint = std::make_shared<wire::TileCheckpoint>();
   *checkpoint->mutable_finished_tiles() = encode_range_set(history.get_finished_tiles());
   *checkpoint->mutable_entries() = encode_entries(history.get_entries());
@@ -78,7 +88,11 @@ void JobSaver::store_checkpoints_when_due() {
   if ((counts <= stored_counts_ && !has_new_sums) || state_.now - checkpoint_time_ < interval) return;
   checkpoint_time_ = state_.now;
   stored_row_count_ = saved_row_count;
-  StoreCheckpoints action{history.get_decisions(), includes_tiles ? create_tile_checkpoint() : nullptr};
+  StoreCheckpoints action{history.get_decisions()};
+  const bool is_stalled = state_.plan->get_content().churn().stalled_epoch_count() >= kMinStalledEpochCount;
+  if (includes_tiles &&
+      (is_stalled || count_bytes(history.get_entries()) <= get_max_tile_checkpoint_bytes(*state_.plan)))
+    action.tiles = create_tile_checkpoint();
   if (action.tiles) {
     const uint64_t size_bytes = count_bytes(history.get_entries()) + history.get_saved_sums().count_bytes();
     next_tile_checkpoint_time_ = state_.now + std::max(static_cast<double>(size_bytes) / kTileCheckpointBytesPerSecond,

@@ -7,6 +7,9 @@
 
 namespace exactsplit {
 
+// Returns the bytes that must be reserved while `checkpoint` is stored. That is 0 unless its entries are large.
+uint64_t estimate_checkpoint_memory(const Plan& plan, const wire::TileCheckpoint& checkpoint);
+
 // Decides when one worker writes a job's checkpoints and its outcome. Not thread-safe.
 class JobSaver {
  public:
@@ -37,7 +40,7 @@ class JobSaver {
   };
 
   [[nodiscard]] double get_rank() const;
-  // Returns the finished tiles and the saved sums, or null if the tiles' entries are too large.
+  // Returns the finished tiles and the saved sums.
   [[nodiscard]] std::shared_ptr<wire::TileCheckpoint> create_tile_checkpoint() const;
   void store_checkpoints_when_due();
 

@@ -6,9 +6,7 @@ namespace exactsplit {
 
 GridRow::GridRow(const Plan& plan, Slot slot, const StepLayout& layout, const RowSlice& slice) : row_group_{slot} {
   for (const Slot other : plan.get_topology().list_grid_row(slot)) {
-    RangeSet& rows = member_rows_[other];
-    for (const RowRange& range : plan.list_rows(other)) rows.insert(range);
-    rows = slice.select_rows(rows);
+    const RangeSet& rows = member_rows_[other] = slice.select_rows(plan, other);
     input_.insert(rows);
   }
   const RowGroups& row_groups = plan.get_row_groups();

@@ -64,18 +64,33 @@ RowSlice::RowSlice(const Plan& plan, const StepLayout& layout, const wire::Start
   std::erase_if(tasks_, [&](const TileTask& task) { return saved_rows[task.tile_index] != saved_rows_; });
 }
 
-RangeSet RowSlice::select_rows(const RangeSet& member_rows) const {
-  if (is_whole_step()) return member_rows;
-  const RangeSet unsaved_rows = member_rows.compute_intersection(candidate_rows_);
+// Blocks and cached state serve only whole shards, so a slice cuts a shard only if it is smaller.
+RangeSet RowSlice::select_rows(const Plan& plan, Slot slot) const {
   RangeSet rows;
+  if (is_whole_step()) {
+    for (const RowRange range : plan.list_rows(slot)) rows.insert(range);
+    return rows;
+  }
   uint64_t remaining_count = max_member_row_count_;
-  for (const RowRange range : unsaved_rows.get_ranges()) {
-    if (remaining_count == 0) break;
-    const uint64_t row_count = std::min(range.size(), remaining_count);
-    rows.insert(RowRange{range.begin, range.begin + row_count});
-    remaining_count -= row_count;
+  const std::vector<RowRange> shards = plan.list_shards(slot, plan.get_content().initial_capacity().shard_rows());
+  for (const RowRange part : intersect_shards(shards, candidate_rows_)) {
+    if (part.size() > remaining_count) {
+      if (part.size() > max_member_row_count_) rows.insert(RowRange{part.begin, part.begin + remaining_count});
+      break;
+    }
+    rows.insert(part);
+    remaining_count -= part.size();
   }
   return rows;
+}
+
+std::vector<RowRange> intersect_shards(std::span<const RowRange> shards, const RangeSet& rows) {
+  std::vector<RowRange> parts;
+  for (const RowRange shard : shards) {
+    const RangeSet intersection = rows.compute_intersection(RangeSet(shard));
+    std::ranges::copy(intersection.get_ranges(), std::back_inserter(parts));
+  }
+  return parts;
 }
 
 // A suspension takes an epoch of its own.

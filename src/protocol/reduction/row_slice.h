@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "protocol/core/plan.h"
@@ -20,8 +21,8 @@ class RowSlice {
   [[nodiscard]] size_t get_unfinished_tile_count() const { return unfinished_tile_count_; }
   // The rows of the saved sum of each task's tile.
   [[nodiscard]] const RangeSet& get_saved_rows() const { return saved_rows_; }
-  // Returns the slice's part of one member's rows.
-  [[nodiscard]] RangeSet select_rows(const RangeSet& member_rows) const;
+  // Returns the slice's part of the rows of the member in `slot`. `plan` is that of the constructor.
+  [[nodiscard]] RangeSet select_rows(const Plan& plan, Slot slot) const;
 
  private:
   uint64_t max_member_row_count_;
@@ -30,6 +31,9 @@ class RowSlice {
   RangeSet saved_rows_;
   RangeSet candidate_rows_;  // Not empty, and disjoint from saved_rows_.
 };
+
+// Returns the parts of `shards` that are in `rows`.
+std::vector<RowRange> intersect_shards(std::span<const RowRange> shards, const RangeSet& rows);
 
 // Returns whether a step in the epoch of `plan` can have saved sums, or a reason to count slices.
 bool may_count_slices(const Plan& plan);

@@ -21,16 +21,6 @@ constexpr size_t kMaxShortStepTaskCount = 32;
 // A part has at most this share of a row group's rows until the step's speed is known.
 constexpr double kFirstPartShare = 1.0 / 6;
 
-// Returns the parts of `shards` that are in `rows`.
-std::vector<RowRange> intersect_shards(std::span<const RowRange> shards, const RangeSet& rows) {
-  std::vector<RowRange> parts;
-  for (const RowRange shard : shards) {
-    const RangeSet intersection = rows.compute_intersection(RangeSet(shard));
-    std::ranges::copy(intersection.get_ranges(), std::back_inserter(parts));
-  }
-  return parts;
-}
-
 }  // namespace
 
 std::vector<RowRange> select_shards(std::span<const RowRange> shards, const RangeSet& rows) {

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "jobs/apply/output_directory.h"
+#include "protocol/job_saver.h"
 #include "step/program_traits.h"
 #include "worker/inventory/inspection_transport.h"
 #include "worker/job_store/job_store.h"
@@ -12,6 +13,18 @@
 
 namespace exactsplit {
 namespace {
+
+// Omits the tiles if there is no memory for their copies.
+void store_checkpoints(JobLoader& loader, const Plan& plan, StoreCheckpoints checkpoints) {
+  const uint64_t size_bytes = checkpoints.tiles ? estimate_checkpoint_memory(plan, *checkpoints.tiles) : 0;
+  const std::optional<Reservation> reservation =
+      size_bytes == 0 ? Reservation() : loader.get_cache().try_reserve(size_bytes);
+  if (!reservation) {
+    log_warning(loader.get_job_id(), "tile checkpoint skipped: cannot reserve size_bytes={}", size_bytes);
+    checkpoints.tiles.reset();
+  }
+  loader.get_recovery_store().store_checkpoints(plan, checkpoints);
+}
 
 // An acceptor that is too small has passed the job on. A larger worker with its files may still start.
 StoreSnapshot load_snapshot(JobLoader& loader, const LoadStoreSnapshot& request, Incarnation worker, bool may_wait) {
@@ -62,7 +75,7 @@ void StoreActionRunner::perform_action(const StorePlan& action) {
         // The put of an existing plan only reads.
         if (is_probe) loader.get_recovery_store().probe_plan_write();
         try {
-          if (action.checkpoints) loader.get_recovery_store().store_checkpoints(*action.plan, *action.checkpoints);
+          if (action.checkpoints) store_checkpoints(loader, *action.plan, *action.checkpoints);
         } catch (const Error& error) {
           log_warning(loader.get_job_id(), "checkpoint skipped: {}", error.what());
         }
@@ -86,7 +99,7 @@ void StoreActionRunner::perform_action(const StoreCheckpoints& action) {
       [action, plan = context_.get_state().plan,
        &job_store = context_.resources.services.job_store](JobLoader& loader) -> Reply {
         if (!loader.get_definition().is_record_stored()) return &Participant::finish_job;
-        loader.get_recovery_store().store_checkpoints(*plan, action);
+        store_checkpoints(loader, *plan, action);
         // The job may have ended meanwhile, or been cancelled by a worker that failed before it told the members.
         if (!job_store.load_outcome(*loader.get_definition().load_record()))
           return &Participant::handle_checkpoints_stored;
