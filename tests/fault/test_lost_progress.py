@@ -28,6 +28,11 @@ def has_finished_tile(worker, job_path):
     return status["state"] == "succeeded" or progress.get("step_index") or progress.get("finished_tile_count")
 
 
+def read_outcome(worker, job_path):
+    """Waits for the policy, and returns it with the data fingerprint."""
+    return worker.wait_for_result(job_path), worker.request_document(job_path)["details"]["data_fingerprint"]
+
+
 def test_job_advances_between_short_jobs_of_high_priority(tmp_path):
     row_count = 150_000_000
     with Deployment(tmp_path) as deployment:
@@ -71,7 +76,8 @@ def test_phase_ends_while_workers_are_replaced(tmp_path, phase, row_count, featu
         wait_until(has_phase_ended)
         interval = (read_cpu_seconds(workers[-1]) - initial_cpu_seconds) / replacement_count
         workers[-1].request_document(job_path + "/cancel", {})
-        job_path = workers[-1].submit_job(create_job(row_count, feature_count, 1, **members), worker_count=2)
+        job = create_job(row_count, feature_count, 1, **members)
+        job_path = workers[-1].submit_job(job, worker_count=2)
         wait_until(lambda: get_phase() == phase)
         for index in itertools.count():
             if wait_within_cpu_time(workers[0], has_phase_ended, interval):
@@ -79,4 +85,5 @@ def test_phase_ends_while_workers_are_replaced(tmp_path, phase, row_count, featu
             assert index < MAX_CPU_FACTOR * replacement_count, workers[-1].request_document(job_path)
             workers.append(deployment.start_worker())
             kill_worker(workers.pop(0))
-        assert workers[-1].request_document(job_path)["state"] not in ("refused", "failed")
+        outcome = read_outcome(workers[-1], job_path)
+        assert outcome == read_outcome(workers[-1], workers[-1].submit_job(job, worker_count=2))

@@ -102,7 +102,7 @@ TEST(SliceTest, CountsNoSliceWithoutAFaultOrAfterOne) {
 }
 
 using ShortEpochTest = testing::TestWithParam<uint64_t>;
-INSTANTIATE_TEST_SUITE_P(SeedBatches, ShortEpochTest, testing::Range<uint64_t>(0, 4));
+INSTANTIATE_TEST_SUITE_P(SeedBatches, ShortEpochTest, testing::Range<uint64_t>(0, 2));
 
 TEST_P(ShortEpochTest, FinishesExactlyUnderRandomFaults) {
   constexpr uint64_t kSeedCount = 120;

@@ -6,6 +6,7 @@
 #include "input/paths/file_uri.h"
 #include "jobs/apply/output_directory.h"
 #include "protocol/placement/holder_selection.h"
+#include "protocol/reduction/row_slice.h"
 #include "store/s3_client.h"
 #include "worker/runtime/log.h"
 
@@ -29,6 +30,16 @@ bool is_transfer_failure(const ParticipantState& state, const Error& error, RowR
   return member != state.options.identity.incarnation && !std::ranges::binary_search(state.suspected_peers, member);
 }
 
+// A slice may cut a shard. Each epoch would then move only that part to another worker.
+RowRange find_whole_shard(const Plan& plan, RowRange rows) {
+  if (!may_count_slices(plan) || plan.is_suspended()) return rows;
+  for (const RowRange shard :
+       plan.list_shards(plan.find_row_member(rows.begin), plan.get_content().initial_capacity().shard_rows())) {
+    if (shard.compute_intersection(rows) == rows) return shard;
+  }
+  return rows;
+}
+
 }  // namespace
 
 void JobErrorHandler::fail_epoch(const Error& error) {
@@ -43,8 +54,9 @@ bool JobErrorHandler::has_output_error() const {
 void JobErrorHandler::handle_task_error(StepToken token, const Error& error, RowRange shard) {
   if (is_unavailability(error)) {
     // A worker that cannot load the job cannot read any of its rows.
+    const Plan& plan = *context_.get_state().plan;
     const RowRange rows =
-        shard.empty() ? RowRange{0, context_.get_state().plan->get_content().job().row_count()} : shard;
+        shard.empty() ? RowRange{0, plan.get_content().job().row_count()} : find_whole_shard(plan, shard);
     // The worker may hold the only copy of the shard's other files.
     const Dataset* dataset = context_.loader->get_dataset_loader().find_dataset();
     const RangeSet failed_rows = dataset != nullptr ? dataset->find_failed_rows(rows) : RangeSet();
