@@ -137,10 +137,12 @@ def test_compacted_directory_shows_no_improvement_but_new_file_does(cluster, pol
     for path in directory.iterdir():
         path.unlink()
     pd.concat([create_rows(3), create_rows(4, row_count=500)]).to_parquet(directory / "compacted.parquet", index=False)
-    check_replaced_files_show_no_improvement(cluster, [policies[0], policy_path, directory])
-    for new_path in (directory / "new.parquet", tmp_path / "data2.parquet"):
-        create_rows(5).to_parquet(new_path)
-        run_command("diff", policies[0], policy_path, new_path, "--require-improvement", *cluster.arguments)
+    for spelling in ("data", "./data//", "data/../data/.", "data/*.parquet", "d?ta/**/*.parquet"):
+        check_replaced_files_show_no_improvement(cluster, [policies[0], policy_path, f"{tmp_path}/{spelling}"])
+    for name in ("data/new.parquet", "data2.parquet"):
+        create_rows(5).to_parquet(tmp_path / name)
+    for name in ("data/new.parquet", "data/new*.parquet", "data/*w.parquet", "data2.parquet"):
+        run_command("diff", policies[0], policy_path, tmp_path / name, "--require-improvement", *cluster.arguments)
 
 
 def test_interval_admits_any_outcome_of_untested_treatment(cluster, policies, tmp_path):

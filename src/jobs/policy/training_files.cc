@@ -8,6 +8,7 @@
 
 #include "common/hash.h"
 #include "input/inventory/content_digest.h"
+#include "input/inventory/path_index.h"
 #include "input/tables/directory_markers.h"
 
 namespace exactsplit {
@@ -26,16 +27,20 @@ void visit_identities(const Inventory& inventory, bool is_training_input, const 
   }
 }
 
+std::span<const std::string> get_paths(const Inventory& inventory) {
+  return inventory.selection ? inventory.selection->paths : std::span<const std::string>();
+}
+
 // Calls visit(location) for the paths and patterns that selected the files, and for the URIs of those with rows, each
-// with a final slash. The metadata file of a table stands for the table's root.
+// from normalize_spelling. The metadata file of a table stands for the table's root.
 void visit_locations(const Inventory& inventory, const auto& visit) {
-  for (std::string path : inventory.selection ? inventory.selection->paths : std::vector<std::string>()) {
+  for (std::string path : get_paths(inventory)) {
     if (inventory.table && is_iceberg_metadata_name(std::filesystem::path(path).filename()))
       path = std::filesystem::path(path).parent_path().parent_path();
-    visit(path.ends_with('/') ? path : path + '/');
+    visit(normalize_spelling(path));
   }
   for (const InputFile& file : inventory.files) {
-    if (file.row_count > 0) visit(file.uri + '/');
+    if (file.row_count > 0) visit(normalize_spelling(file.uri));
   }
 }
 
@@ -48,36 +53,55 @@ std::string_view get_name(FileOverlap overlap) {
 
 TrainingFiles::TrainingFiles(const Inventory& inventory, bool is_replay) : is_replay_(is_replay) {
   visit_identities(inventory, /*is_training_input=*/true, [this](uint64_t hash) { hashes_.push_back(hash); });
-  std::string previous_location;
-  visit_locations(inventory, [&](const std::string& location) {
-    const size_t shared_size = std::ranges::mismatch(location, previous_location).in1 - location.begin();
-    for (size_t index = shared_size; index < location.size(); ++index) {
-      if (location[index] == '/') hashes_.push_back(compute_checksum(std::string_view(location).substr(0, index + 1)));
-    }
-    previous_location = location;
-  });
+  visit_locations(inventory, [this](const std::string& location) { locations_.push_back(location); });
   std::ranges::sort(hashes_);
-  hashes_.erase(std::ranges::unique(hashes_).begin(), hashes_.end());
+  std::ranges::sort(locations_);
 }
 
 TrainingFiles::TrainingFiles(ByteView encoded) {
   ByteReader reader(encoded);
   is_replay_ = reader.read_varint() != 0;
-  while (!reader.is_at_end()) hashes_.push_back(reader.read_fixed<uint64_t>());
+  for (uint64_t count = reader.read_varint(); count > 0; --count) hashes_.push_back(reader.read_fixed<uint64_t>());
+  for (std::string location; !reader.is_at_end(); locations_.push_back(location)) {
+    location.resize(std::min<uint64_t>(reader.read_varint(), location.size()));
+    location += reader.read_string();
+  }
 }
 
+// Each location is the size of the prefix that it shares with the previous one, and its remainder.
 Bytes TrainingFiles::encode_files() const {
   ByteWriter writer;
   writer.write_varint(is_replay_ ? 1 : 0);
+  writer.write_varint(hashes_.size());
   for (const uint64_t hash : hashes_) writer.write_fixed(hash);
+  std::string_view previous_location;
+  for (const std::string_view location : locations_) {
+    const size_t shared_size = std::ranges::mismatch(location, previous_location).in1 - location.begin();
+    writer.write_varint(shared_size);
+    writer.write_string(location.substr(shared_size));
+    previous_location = location;
+  }
   return writer.take_bytes();
+}
+
+std::span<const std::string> TrainingFiles::find_locations(std::string_view prefix) const {
+  return std::ranges::equal_range(locations_, prefix, {},
+                                  [&](std::string_view location) { return location.substr(0, prefix.size()); });
 }
 
 FileOverlap TrainingFiles::compare_files(const Inventory& inventory) const {
   FileOverlap overlap = FileOverlap::kUnknown;
   visit_locations(inventory, [&](const std::string& location) {
-    if (std::ranges::binary_search(hashes_, compute_checksum(location))) overlap = FileOverlap::kReplaced;
+    if (!find_locations(location).empty()) overlap = FileOverlap::kReplaced;
   });
+  for (const std::string& path : get_paths(inventory)) {
+    if (overlap == FileOverlap::kReplaced || !has_wildcard(path)) continue;
+    const std::string spelling = normalize_spelling(path);
+    const PathPattern pattern(std::string_view(spelling).substr(0, spelling.size() - 1));
+    if (std::ranges::any_of(find_locations(spelling.substr(0, spelling.find_first_of(kWildcardCharacters))),
+                            [&](const std::string& location) { return pattern.selects(location); }))
+      overlap = FileOverlap::kReplaced;
+  }
   visit_identities(inventory, /*is_training_input=*/false, [&](uint64_t hash) {
     if (std::ranges::binary_search(hashes_, hash)) overlap = FileOverlap::kShared;
   });

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -15,8 +17,8 @@ enum class FileOverlap : uint8_t { kUnknown, kHidden, kReplaced, kShared };
 // Returns the "training_overlap" of a result.
 std::string_view get_name(FileOverlap overlap);
 
-// What the store keeps of a training job's input after `gc` has removed the job and its inventory: hashes of the files'
-// identities and locations, about 16 bytes for each file. Thread-safe.
+// What the store keeps of a training job's input after `gc` has removed the job and its inventory: the files'
+// locations, and hashes of their identities. Thread-safe.
 class TrainingFiles {
  public:
   // `is_replay` tells whether `verify` ran the job.
@@ -32,8 +34,12 @@ class TrainingFiles {
   [[nodiscard]] FileOverlap compare_files(const Inventory& inventory) const;
 
  private:
+  // Returns those of `locations_` that begin with `prefix`.
+  [[nodiscard]] std::span<const std::string> find_locations(std::string_view prefix) const;
+
   bool is_replay_ = false;
-  std::vector<uint64_t> hashes_;  // Ascending.
+  std::vector<uint64_t> hashes_;        // Ascending.
+  std::vector<std::string> locations_;  // Ascending.
 };
 
 }  // namespace exactsplit
