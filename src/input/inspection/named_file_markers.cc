@@ -34,14 +34,15 @@ std::vector<MarkerProbe> list_probes(std::span<const NamedFile> files) {
   for (const NamedFile& file : files) {
     const std::vector<std::string_view> ancestors = file.list_ancestors();
     if (ancestors.empty() || !probes.insert({ancestors.front(), kCommitPrefix, /*is_prefix=*/true}).second) continue;
-    for (const std::string_view prefix : DirectoryMarkers::kStagingPrefixes)
-      probes.insert({ancestors.front(), prefix, /*is_prefix=*/true});
+    probes.insert({ancestors.front(), DirectoryMarkers::kStartPrefix, /*is_prefix=*/true});
     bool is_partition_root = true;
     for (const std::string_view directory : ancestors) {
       probes.insert({directory, DirectoryMarkers::kHudiDirectory});
       if (!is_partition_root) continue;
       probes.insert({directory, DirectoryMarkers::kStagingDirectory});
       probes.insert({directory, DirectoryMarkers::kStreamLogDirectory});
+      for (const std::string_view prefix : DirectoryMarkers::kStagingPrefixes)
+        probes.insert({directory, prefix, /*is_prefix=*/true});
       is_partition_root = is_partition_name(split_path(directory).back());
     }
   }

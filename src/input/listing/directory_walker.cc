@@ -103,19 +103,23 @@ void DirectoryWalker::add_root(const std::string& uri, bool has_final_slash) {
 void DirectoryWalker::probe_ancestors(const fs::path& canonical_path) {
   for (const std::string& candidate : collector_.list_marker_candidates("", append_slash(canonical_path))) {
     try {
-      if (!fs::is_directory(candidate)) continue;
-      collector_.add_entry(candidate);
-      if (candidate.ends_with(DirectoryMarkers::kIcebergDirectory)) add_marker_entries(candidate);
+      if (!candidate.ends_with('/')) {
+        add_marker_entries(candidate);
+      } else if (fs::is_directory(candidate)) {
+        collector_.add_entry(candidate);
+        if (split_path(candidate).back() == DirectoryMarkers::kIcebergDirectory) add_marker_entries(candidate);
+      }
     } catch (const fs::filesystem_error& error) {
       if (!is_permanent(error)) throw;
     }
   }
 }
 
-void DirectoryWalker::add_marker_entries(const fs::path& directory) {
-  for (const auto& child : fs::directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
+void DirectoryWalker::add_marker_entries(const fs::path& prefix) {
+  for (const auto& child :
+       fs::directory_iterator(prefix.parent_path(), fs::directory_options::skip_permission_denied)) {
     FileOperationScope::record_progress();
-    collector_.add_entry(child.path().native());
+    if (child.path().native().starts_with(prefix.native())) collector_.add_entry(child.path().native());
   }
 }
 
@@ -134,7 +138,7 @@ void DirectoryWalker::add_directory(const Selection& selection, const std::strin
     const std::string name = child.path().filename();
     collector_.add_entry(is_directory ? append_slash(child.path()) : child.path().native());
     if (DirectoryMarkers::find_staging_parent(name)) collector_.add_used_directory(append_slash(canonical_path));
-    if (is_directory && name == DirectoryMarkers::kIcebergDirectory) add_marker_entries(child);
+    if (is_directory && name == DirectoryMarkers::kIcebergDirectory) add_marker_entries(append_slash(child.path()));
     const std::string child_path = relative_path + name + (is_directory ? "/" : "");
     const bool is_selected =
         selection.pattern.selects_entry(child_path) || (error && selection.pattern.selects_entry(child_path + '/'));

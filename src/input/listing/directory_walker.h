@@ -50,7 +50,8 @@ class DirectoryWalker {
   // `uri` is an absolute path, or a normalized local:// URI, which has lost its final slash.
   void add_root(const std::string& uri, bool has_final_slash);
   void probe_ancestors(const std::filesystem::path& canonical_path);
-  void add_marker_entries(const std::filesystem::path& directory);
+  // Records the entries whose paths begin with `prefix`, and have no further "/".
+  void add_marker_entries(const std::filesystem::path& prefix);
   void add_directory(const Selection& selection, const std::string& relative_path,
                      const std::filesystem::path& canonical_path);
   void add_selected_child(const Selection& selection, const std::string& relative_path,

@@ -84,11 +84,13 @@ std::vector<std::string> FileCollector::list_marker_candidates(const std::string
   const std::vector<std::string_view> names = split_path(directory);
   for (auto name = names.begin(); name != names.end(); ++name) {
     const std::string ancestor(directory.begin(), name->begin());
-    for (const auto marker : DirectoryMarkers::kTableDirectories) candidates.push_back(ancestor + std::string(marker));
-    if (std::all_of(name, names.end(), is_partition_name)) {
-      candidates.push_back(ancestor + std::string(DirectoryMarkers::kStagingDirectory));
-      candidates.push_back(ancestor + std::string(DirectoryMarkers::kStreamLogDirectory));
-    }
+    for (const auto marker : DirectoryMarkers::kTableDirectories)
+      candidates.push_back(fmt::format("{}{}/", ancestor, marker));
+    if (!std::all_of(name, names.end(), is_partition_name)) continue;
+    for (const auto marker : {DirectoryMarkers::kStagingDirectory, DirectoryMarkers::kStreamLogDirectory})
+      candidates.push_back(fmt::format("{}{}/", ancestor, marker));
+    if (!reader_rules::kTableFileChecks.applies_to(reader_version_)) continue;
+    for (const auto prefix : DirectoryMarkers::kStagingPrefixes) candidates.push_back(ancestor + std::string(prefix));
   }
   std::erase_if(candidates,
                 [&](const std::string& candidate) { return !probed_uris_.insert(root + candidate).second; });

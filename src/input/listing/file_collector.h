@@ -51,8 +51,9 @@ class FileCollector {
   bool add_skipped_file(const std::string& root, const std::string& relative_path, const std::string& identity,
                         uint64_t size_bytes);
 
-  // Returns the directories that would mark an ancestor of `root` + `directory`, except those that an earlier call
-  // returned. Both arguments end in "/". The results are relative to `root`.
+  // Returns the beginnings of the paths that would mark an ancestor of `root` + `directory`, except those that an
+  // earlier call returned. Both arguments end in "/", and so does a result that is a directory's whole name. The
+  // results are relative to `root`.
   std::vector<std::string> list_marker_candidates(const std::string& root, std::string_view directory);
 
   // Reserves `listing_bytes` for an S3 listing. If that fails, its last object counts with `file_bytes`, and is

@@ -43,7 +43,7 @@ PrefixLister::Probes PrefixLister::start_probes(const S3Location& root) {
     const bool needs_all_names = reader_rules::kAllIcebergNames.applies_to(collector_.get_reader_version()) &&
                                  split_path(candidate).back() == DirectoryMarkers::kIcebergDirectory;
     probes.push_back(std::async(std::launch::async, &S3Client::probe_prefix, &storage_.get_s3_client(),
-                                S3Location{root.bucket, candidate + '/'}, root.key,
+                                S3Location{root.bucket, candidate}, root.key,
                                 needs_all_names ? ProbeExtent::kAllChildren : ProbeExtent::kFirstObjects));
   }
   return probes;

@@ -36,7 +36,7 @@ constexpr std::array kFurtherAcidPatterns = {
     "base_[0-9]*/HIVE_UNION_SUBDIR_*", "delta_[0-9]*_[0-9]*/HIVE_UNION_SUBDIR_*"};
 
 bool is_staging_name(std::string_view name) {
-  return name == DirectoryMarkers::kStagingDirectory ||
+  return name == DirectoryMarkers::kStagingDirectory || name.starts_with(DirectoryMarkers::kStartPrefix) ||
          std::ranges::any_of(DirectoryMarkers::kStagingPrefixes, [&](auto prefix) { return name.starts_with(prefix); });
 }
 

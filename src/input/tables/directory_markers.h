@@ -25,10 +25,10 @@ class DirectoryMarkers {
   // The entries to look for in each ancestor from which only partition directories lead to an input path.
   static constexpr std::string_view kStagingDirectory = "_temporary";
   static constexpr std::string_view kStreamLogDirectory = "_spark_metadata";
+  // The same for entries that begin with one of these.
+  static constexpr std::array<std::string_view, 2> kStagingPrefixes = {".spark-staging-", "__magic"};
   // Databricks writes _started_ID before a transaction's files, and _committed_ID after them.
   static constexpr std::string_view kStartPrefix = "_started_";
-  // The beginnings of the other entries that mark a write in progress in their own directory.
-  static constexpr std::array<std::string_view, 3> kStagingPrefixes = {".spark-staging-", "__magic", kStartPrefix};
 
   // Returns the prefix of `path` that precedes its first component that marks a write in progress, if it has one.
   static std::optional<std::string_view> find_staging_parent(std::string_view path);

@@ -133,6 +133,15 @@ TEST_P(SchemeListingTest, RefusesUnfinishedWrites) {
   EXPECT_EQ(list_names({"a"}, 1), Texts{"a/day=1/part"});
 }
 
+TEST_P(SchemeListingTest, RefusesPartitionsBelowUnfinishedWrite) {
+  create_files(
+      {"a/day=1/part", "a/.spark-staging-1/day=2/part", "a/other/part", "b/day=1/hour=2/part", "b/__magic_job-1/part"});
+  for (const char* path : {"a/day=1", "a/day=1/*", "b/day=1/hour=2"})
+    EXPECT_THAT([&] { list_names({path}); }, is_refused("was interrupted")) << path;
+  EXPECT_EQ(list_names({"a/other"}), Texts{"a/other/part"});
+  EXPECT_EQ(list_names({"a/day=1"}, 5), Texts{"a/day=1/part"});
+}
+
 TEST_P(SchemeListingTest, RefusesUnfinishedWriteToSubdirectoryThatHasNoFilesYet) {
   create_files({"t/day=1/part", "t/day=2/_temporary/0/part", "u/day=1/part", "u/day=2/_started_5"});
   for (const char* path : {"t", "t/*/part", "u"})
