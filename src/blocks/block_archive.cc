@@ -24,6 +24,8 @@ constexpr int kMaxFailureCount = 3;
 // Of the cache, for each prefetched group of about 3 MiB.
 constexpr uint64_t kCacheBytesPerPrefetch = 96 * kMebibyte;
 constexpr uint64_t kMaxPrefetchCount = 32;
+constexpr uint64_t kMaxObjectBytesPerRow = 16;  // Of 8 columns.
+constexpr uint64_t kCopyCount = 2;              // With and without the store's envelope.
 
 std::string get_stripe_prefix(const BlockKey& key) { return fmt::format("{:016x}/", hash_key_part(key.stripe)); }
 
@@ -118,14 +120,13 @@ struct BlockArchive::Remote {
     return found;
   }
 
-  std::vector<Bytes> download_group(const std::string& prefix) {
-    std::vector<Bytes> objects;
+  std::optional<NamedObject> download_object(const std::string& prefix, const std::string& previous_name) {
     for (const std::string& name : find_names(prefix)) {
+      if (name <= previous_name) continue;
       try {
         if (std::optional<Bytes> object = store->get_without_barrier(name)) {
           decode_block_object(*object);
-          objects.push_back(std::move(*object));
-          continue;
+          return NamedObject{name, std::move(*object)};
         }
       } catch (const std::exception& error) {
         report_failure(error.what(), convert_to_error(error).get_kind() == ErrorKind::kUnavailable ? 1 : 0);
@@ -133,7 +134,7 @@ struct BlockArchive::Remote {
       const std::lock_guard lock(mutex);
       names.erase(name);
     }
-    return objects;
+    return std::nullopt;
   }
 
   const std::string uri;
@@ -159,13 +160,18 @@ std::shared_future<void> BlockArchive::start_listing(const std::string& stripe_p
 }
 
 // Background tasks start in order, so the listing never waits for a thread behind the download.
-BlockArchive::Download BlockArchive::start_download(const BlockKey& key) {
+std::optional<BlockArchive::Download> BlockArchive::start_download(const BlockKey& key,
+                                                                   const std::string& previous_name) {
+  const uint64_t row_count = key.coverage.end_row - key.coverage.first_row;
+  std::optional<Reservation> reservation =
+      cache_.try_reserve(row_count * (key.column_group == kNoColumnGroup ? 1 : kMaxObjectBytesPerRow) * kCopyCount);
+  if (!reservation) return std::nullopt;
   const std::string prefix = get_group_prefix(key);
-  const auto task = std::make_shared<std::packaged_task<std::vector<Bytes>()>>(
-      [remote = remote_, prefix, listing = start_listing(get_stripe_prefix(key))] {
-        return is_ready(listing, kRequestTimeout) ? remote->download_group(prefix) : std::vector<Bytes>();
+  const auto task = std::make_shared<std::packaged_task<std::optional<NamedObject>()>>(
+      [remote = remote_, prefix, previous_name, listing = start_listing(get_stripe_prefix(key))] {
+        return is_ready(listing, kRequestTimeout) ? remote->download_object(prefix, previous_name) : std::nullopt;
       });
-  Download download{prefix, Clock::now(), task->get_future()};
+  Download download{prefix, Clock::now(), task->get_future(), std::move(*reservation)};
   cache_.run_in_background([task] { (*task)(); });
   return download;
 }
@@ -188,7 +194,7 @@ void BlockArchive::prefetch_group(const BlockKey& key) {
     if (Clock::now() < prefetches_.front().start_time + kPrefetchLifetime) return;
     prefetches_.pop_front();
   }
-  prefetches_.push_back(start_download(key));
+  if (std::optional<Download> download = start_download(key)) prefetches_.push_back(std::move(*download));
 }
 
 void BlockArchive::import_group(const BlockKey& key, const Importer& import_block) {
@@ -204,14 +210,22 @@ void BlockArchive::import_group(const BlockKey& key, const Importer& import_bloc
   std::call_once(import, [&] {
     lock.lock();
     const auto prefetch = std::ranges::find(prefetches_, prefix, &Download::prefix);
-    const Download download = prefetch != prefetches_.end() ? *prefetch : start_download(key);
+    std::optional<Download> download = prefetch != prefetches_.end() ? *prefetch : start_download(key);
     if (prefetch != prefetches_.end()) prefetches_.erase(prefetch);
     lock.unlock();
     try {
-      if (!is_ready(download.objects, kRequestTimeout))
-        throw_unavailable("no response within {} s", kRequestTimeout.count());
-      for (const Bytes& object : download.objects.get())
-        std::ranges::for_each(decode_block_object(object), import_block);
+      while (download) {
+        if (!is_ready(download->object, kRequestTimeout))
+          throw_unavailable("no response within {} s", kRequestTimeout.count());
+        const std::optional<NamedObject>& object = download->object.get();
+        if (!object) break;
+        std::ranges::for_each(decode_block_object(object->content), import_block);
+        const std::string name = object->name;
+        download.reset();
+        const std::vector<std::string> names = remote_->find_names(prefix);
+        const std::lock_guard download_lock(mutex_);
+        if (!names.empty() && names.back() > name) download = start_download(key, name);
+      }
     } catch (const std::exception& error) {
       remote_->report_failure(error.what(), 1);
     }

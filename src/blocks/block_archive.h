@@ -46,9 +46,10 @@ class BlockArchive {
   // Starts to download the block's group, if there is memory for that.
   void prefetch_group(const BlockKey& key);
   // Passes all blocks of that group to `import_block`. Later calls for it do nothing, and concurrent ones wait.
+  // An object for which there is no memory is a miss.
   void import_group(const BlockKey& key, const Importer& import_block);
 
-  // Returns whether an object has exactly `keys`, which share their stripe and group, and has not failed a read.
+  // Returns whether an object has exactly `keys`, which share their rows and group, and has not failed a read.
   [[nodiscard]] bool contains_object(std::span<const BlockKey> keys);
   // Returns a function that writes that object, owns its data, and throws as Store::overwrite does. With a `scope`,
   // it writes only below the output prefixes, and throws as PathScope does.
@@ -58,15 +59,22 @@ class BlockArchive {
  private:
   using Clock = std::chrono::steady_clock;
   struct Remote;
+  struct NamedObject {
+    std::string name;
+    Bytes content;
+  };
+  // Of one object, since a group has one for each set of columns and rules that was prepared.
   struct Download {
     std::string prefix;
     Clock::time_point start_time;
-    std::shared_future<std::vector<Bytes>> objects;
+    std::shared_future<std::optional<NamedObject>> object;
+    Reservation reservation;
   };
 
   // These require mutex_.
   std::shared_future<void> start_listing(const std::string& stripe_prefix);
-  Download start_download(const BlockKey& key);
+  // Requests the group's first intact object after `previous_name`. Returns nothing if there is no memory for it.
+  std::optional<Download> start_download(const BlockKey& key, const std::string& previous_name = "");
 
   JobCache& cache_;
   const std::shared_ptr<Remote> remote_;  // Shared with the requests, which may outlive the archive.

@@ -95,12 +95,17 @@ void remove_directory(const fs::path& directory) {
 
 BlockDirectory::BlockDirectory(BlockOwner owner) : owner_(std::move(owner)) {
   std::vector<fs::path> candidates;
+  std::vector<fs::path> orphans;
   for (const fs::path& directory : list_block_directories(owner_)) {
     const BlockOwner previous = read_owner(directory);
-    if (previous.data_directory != owner_.data_directory) continue;
+    // One without segments may be new, and about to be locked by its creator.
+    if (previous.store_uri.empty() && !list_segment_files(directory).empty()) orphans.push_back(directory);
+    if (previous.store_uri.empty() || previous.data_directory != owner_.data_directory) continue;
     candidates.insert(previous.listen_address == owner_.listen_address ? candidates.begin() : candidates.end(),
                       directory);
   }
+  // Their owner files are lost. Any worker may use their blocks, and must count them.
+  candidates.insert(candidates.end(), orphans.begin(), orphans.end());
   for (const fs::path& directory : candidates) {
     if (try_claim(directory)) break;
   }

@@ -13,6 +13,7 @@
 #include "blocks/segment_file.h"
 #include "cache/adaptive_mutex.h"
 #include "cache/disk_space.h"
+#include "input/csv/temporary_file_pool.h"
 #include "input/io/read_statistics.h"
 
 namespace exactsplit {
@@ -65,6 +66,7 @@ BlockStore::BlockStore(const BlockStoreOptions& options, Cache& cache)
       cache_(cache),
       directory_(options.owner) {
   if (!is_enabled()) return;
+  TemporaryFilePool::get_instance().set_sharer({[this] { return sum_cached_bytes(); }, [this] { evict_excess(); }});
   const std::lock_guard lock(mutex_);
   if (!directory_.get_path().empty()) load_directory(directory_.get_path(), /*is_own=*/true);
   if (options_.is_temporary) {
@@ -81,6 +83,7 @@ BlockStore::BlockStore(const BlockStoreOptions& options, Cache& cache)
 }
 
 BlockStore::~BlockStore() {
+  TemporaryFilePool::get_instance().set_sharer({});
   cache_.get_disk_tier().set_sharer(nullptr);
   if (is_enabled()) wait_for_writes(kStopTimeout);
 }
@@ -421,9 +424,17 @@ void BlockStore::remove_segment(const SegmentPointer& segment) {
 }
 
 uint64_t BlockStore::compute_excess_bytes(uint64_t size_bytes, uint64_t available_bytes) const {
-  const uint64_t used_bytes = index_.get_disk_bytes() + cache_.get_disk_tier().get_table().get_used_bytes();
+  const uint64_t used_bytes = index_.get_disk_bytes() + cache_.get_disk_tier().get_table().get_used_bytes() +
+                              TemporaryFilePool::get_instance().get_used_bytes();
   return std::max({subtract_or_zero(used_bytes + size_bytes, options_.disk_bytes),
                    subtract_or_zero(queued_write_bytes_ + size_bytes, available_bytes + queued_removal_bytes_)});
+}
+
+void BlockStore::evict_idle_files(uint64_t size_bytes) {
+  TemporaryFilePool& pool = TemporaryFilePool::get_instance();
+  const uint64_t other_bytes =
+      index_.get_disk_bytes() + cache_.get_disk_tier().get_table().get_used_bytes() + size_bytes;
+  if (pool.get_used_bytes() > subtract_or_zero(options_.disk_bytes, other_bytes)) pool.evict_files(other_bytes);
 }
 
 bool BlockStore::make_room(BlockUsage* usage, uint64_t size_bytes) {
@@ -431,6 +442,7 @@ bool BlockStore::make_room(BlockUsage* usage, uint64_t size_bytes) {
   uint64_t available_bytes = measure_available_bytes(directory);
   if (const uint64_t excess_bytes = compute_excess_bytes(size_bytes, available_bytes)) {
     cache_.get_disk_tier().get_table().evict_finished_entries(excess_bytes);
+    evict_idle_files(size_bytes);
     available_bytes = measure_available_bytes(directory);
   }
   while (compute_excess_bytes(size_bytes, available_bytes) != 0 || is_index_full()) {
@@ -464,6 +476,7 @@ bool BlockStore::can_insert_block(BlockUsage& usage, uint64_t size_bytes, bool e
   const uint64_t available_bytes = measure_available_bytes(options_.owner.cache_directory);
   const std::lock_guard lock(mutex_);
   if (!accepts_block(size_bytes)) return false;
+  evict_idle_files(get_charged_size(size_bytes) + kSegmentOverheadBytes);
   const uint64_t excess_bytes =
       compute_excess_bytes(get_charged_size(size_bytes) + kSegmentOverheadBytes, available_bytes);
   return (!is_index_full() && excess_bytes <= cache_.get_disk_tier().get_table().sum_finished_bytes()) ||
@@ -473,7 +486,32 @@ bool BlockStore::can_insert_block(BlockUsage& usage, uint64_t size_bytes, bool e
 
 uint64_t BlockStore::get_used_bytes() const {
   const std::lock_guard lock(mutex_);
-  return index_.get_disk_bytes();
+  return index_.get_disk_bytes() + TemporaryFilePool::get_instance().get_used_bytes();
+}
+
+uint64_t BlockStore::sum_cached_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return index_.get_disk_bytes() + cache_.get_disk_tier().get_table().get_used_bytes();
+}
+
+// Without its decoded file, each read would decode the input again. So even the data of running jobs yields.
+void BlockStore::evict_excess() {
+  EntryTable& spilled_entries = cache_.get_disk_tier().get_table();
+  std::unique_lock lock(mutex_);
+  const auto get_excess_bytes = [this] { return compute_excess_bytes(0, /*available_bytes=*/queued_write_bytes_); };
+  if (get_excess_bytes() == 0) return;
+  spilled_entries.evict_finished_entries(get_excess_bytes());
+  while (get_excess_bytes() != 0 && evict_segment(nullptr)) {
+  }
+  for (const SegmentPointer& segment : std::vector(index_.get_segments().begin(), index_.get_segments().end())) {
+    if (get_excess_bytes() == 0) break;
+    if (!segment->is_own) continue;
+    statistics_.evicted_bytes += segment->size_bytes;
+    remove_segment(segment);
+  }
+  if (get_excess_bytes() != 0) spilled_entries.erase_entries_with_prefix("");
+  lock.unlock();
+  wait_for_writes(kStopTimeout);
 }
 
 uint64_t BlockStore::sum_evictable_bytes(uint64_t max_bytes) const {

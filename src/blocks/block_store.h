@@ -24,7 +24,7 @@ inline constexpr std::string_view kBlockCachePrefix = "block/";
 
 struct BlockStoreOptions {
   BlockOwner owner;
-  uint64_t disk_bytes = 0;    // Shared with the Cache's spill file. 0 disables the store.
+  uint64_t disk_bytes = 0;    // Shared with the Cache's spill file and the TemporaryFilePool. 0 disables the store.
   uint64_t memory_bytes = 0;  // Of the Cache. The index, the write queue and the prefetches each take up to 1/32.
   // The memory that the cluster's workers on this machine may expect of the page cache, together. An input whose blocks
   // exceed their share of it uses direct I/O.
@@ -136,6 +136,10 @@ class BlockStore final : private DiskSharer {
   [[nodiscard]] uint64_t sum_evictable_bytes(uint64_t max_bytes) const override;
   void evict_bytes(uint64_t size_bytes) override;
 
+  // These serve the TemporaryFilePool, and include the spill file.
+  [[nodiscard]] uint64_t sum_cached_bytes() const;
+  void evict_excess();
+
   void load_directory(const std::filesystem::path& directory, bool is_own);
   void write_next_blocks(Writer& writer);
 
@@ -150,6 +154,8 @@ class BlockStore final : private DiskSharer {
   [[nodiscard]] size_t choose_writer() const;
   bool try_submit_change(const Segment& segment, std::function<void()> change);
   [[nodiscard]] bool is_index_full() const;
+  // Closes decoded files that are in the way of `size_bytes` more.
+  void evict_idle_files(uint64_t size_bytes);
   bool make_room(BlockUsage* usage, uint64_t size_bytes);
   OpenSegment* open_segment(size_t writer_index, const InputLabel& label, uint64_t size_bytes);
   bool evict_block(const std::optional<BlockLocation>& victim);

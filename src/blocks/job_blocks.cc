@@ -28,17 +28,21 @@ constexpr uint64_t kTypicalGroupBytes = 3 * kMebibyte;
 struct Recording {
   bool keeps_contents = false;
   std::vector<RecordedBlock> blocks;
+  const BlockKey* requested_key = nullptr;  // While an archive's object is imported. Its other blocks are not recorded.
 };
+
+bool is_same_block(const BlockKey& left, const BlockKey& right) {
+  return left.column == right.column && left.stripe == right.stripe;
+}
 
 thread_local Recording* current_recording = nullptr;
 
 // `new_content` is set for a block that is being inserted.
 void record_block(const BlockKey& key, uint64_t size_bytes, bool is_new, const SharedBuffer& new_content = nullptr) {
   if (current_recording == nullptr) return;
+  if (current_recording->requested_key != nullptr && !is_same_block(key, *current_recording->requested_key)) return;
   std::vector<RecordedBlock>& blocks = current_recording->blocks;
-  auto block = std::ranges::find_if(blocks, [&](const RecordedBlock& other) {
-    return other.key.column == key.column && other.key.stripe == key.stripe;
-  });
+  auto block = std::ranges::find_if(blocks, [&](const RecordedBlock& other) { return is_same_block(other.key, key); });
   if (block == blocks.end()) block = blocks.insert(block, {key, size_bytes, is_new});
   if (new_content) *block = {key, size_bytes, true, current_recording->keeps_contents ? new_content : nullptr};
 }
@@ -250,12 +254,14 @@ SharedBuffer JobBlocks::find_block(const BlockKey& key, BlockMemory memory) {
   Implementation& job = *implementation_;
   SharedBuffer content = job.find_local_block(key, memory);
   if (const std::shared_ptr<BlockArchive> archive = content ? nullptr : job.find_archive(key)) {
+    if (current_recording != nullptr) current_recording->requested_key = &key;
     archive->import_group(key, [&](const ArchivedBlock& block) {
       Buffer buffer = job.cache.allocate_buffer(block.content.size());
       std::memcpy(buffer.data(), block.content.data(), block.content.size());
       SharedBuffer kept = insert_block(block.key, std::move(buffer));
-      if (block.key.stripe == key.stripe && block.key.column == key.column) content = std::move(kept);
+      if (is_same_block(block.key, key)) content = std::move(kept);
     });
+    if (current_recording != nullptr) current_recording->requested_key = nullptr;
   }
   // Another thread may have imported it meanwhile.
   if (!content && job.get_archive()) content = job.find_local_block(key, memory);
@@ -305,9 +311,7 @@ void JobBlocks::erase_block(const BlockKey& key) {
   job.cache.erase_entry(get_cache_key(key));
   if (job.store != nullptr) job.store->erase_block(key);
   if (current_recording == nullptr) return;
-  std::erase_if(current_recording->blocks, [&](const RecordedBlock& block) {
-    return block.key.column == key.column && block.key.stripe == key.stripe;
-  });
+  std::erase_if(current_recording->blocks, [&](const RecordedBlock& block) { return is_same_block(block.key, key); });
 }
 
 void JobBlocks::announce_stripe(const std::string& stripe) {

@@ -1,12 +1,13 @@
-"""Known bugs: a worker's files exceed --disk-limit."""
+"""A worker's blocks and decoded files share its --disk-limit."""
 
 import contextlib
+import json
+import re
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.csv
-import pytest
 from deployment import Deployment
 from support.program import wait_until
 from worker_memory import MEBIBYTE
@@ -31,42 +32,77 @@ def measure_unlinked_mib(worker):
     return sum(sizes_by_inode.values()) / MEBIBYTE
 
 
-@pytest.mark.xfail(strict=False, reason="a temporary file is created whatever its size")
-def test_decoded_csv_stays_within_disk_limit(tmp_path):
-    row_numbers = np.arange(400_000)
-    table = pa.table({"x": row_numbers % 101, "y": row_numbers % 2, "note": pa.repeat("n" * 100, len(row_numbers))})
-    path = tmp_path / "rows.csv.zst"
-    with pa.output_stream(path) as stream:
-        pyarrow.csv.write_csv(table, stream)
-    job = {"input": {"paths": [str(path)]}, "label": {"column": "y"}, "features": ["x"], "tree": {"max_depth": 1}}
+def measure_block_mib(directory):
+    size_bytes = 0
+    for path in (directory / "cache").rglob("*.blocks"):
+        with contextlib.suppress(FileNotFoundError):
+            size_bytes += path.stat().st_blocks * 512
+    return size_bytes / MEBIBYTE
+
+
+def create_compressed_job(directory, file_count, row_count):
+    """Each row of each file has about 110 bytes."""
+    paths = [directory / f"rows{index}.csv.zst" for index in range(file_count)]
+    for index, path in enumerate(paths):
+        numbers = np.arange(row_count) + index
+        table = pa.table({"x": numbers % 101, "y": numbers % 2, "note": pa.repeat("n" * 100, row_count)})
+        with pa.output_stream(path) as stream:
+            pyarrow.csv.write_csv(table, stream)
+    job_input = {"paths": list(map(str, paths))}
+    return {"input": job_input, "label": {"column": "y"}, "features": ["x"], "tree": {"max_depth": 1}}
+
+
+def run_within_limit(worker, job):
+    """Returns the job's final status."""
+    job_path = worker.submit_job(job)
+
+    def check_usage():
+        assert measure_unlinked_mib(worker) <= LIMIT_MIB
+        return has_job_ended(worker, job_path)
+
+    wait_until(check_usage)
+    return worker.request_document(job_path)
+
+
+def test_decoded_csv_over_disk_limit_is_refused_with_sufficient_limit(tmp_path):
+    job = create_compressed_job(tmp_path, file_count=1, row_count=400_000)
     with Deployment(tmp_path) as deployment:
         worker = start_limited_worker(deployment)
-        job_path = worker.submit_job(job)
-
-        def check_usage():
-            assert measure_unlinked_mib(worker) <= LIMIT_MIB
-            return has_job_ended(worker, job_path)
-
-        wait_until(check_usage)
-        status = worker.request_document(job_path)
-        assert status["state"] == "succeeded" or "--disk-limit" in status["error"], status
+        limit = re.search(r"raise --disk-limit to at least (\d+MiB)", run_within_limit(worker, job)["error"])[1]
+        worker.stop_process()
+        assert json.loads(deployment.start_worker("--disk-limit", limit).run_job(job))["row_count"] == 400_000
 
 
-@pytest.mark.xfail(strict=True, reason="a block directory without an owner counts as another worker's for 7 days")
+def test_decoded_files_and_blocks_share_disk_limit(tmp_path):
+    """Each file fits alone."""
+    job = create_compressed_job(tmp_path, file_count=4, row_count=30_000)
+    with Deployment(tmp_path) as deployment:
+        worker = start_limited_worker(deployment)
+        worker.run_job(deployment.generate_job(row_count=100_000, feature_count=20), kind="prepare")
+        assert measure_block_mib(tmp_path) > 0.7 * LIMIT_MIB
+        assert run_within_limit(worker, job)["state"] == "succeeded"
+        wait_until(lambda: measure_unlinked_mib(worker) + measure_block_mib(tmp_path) <= LIMIT_MIB)
+
+
+def test_small_compressed_csv_needs_no_disk(tmp_path):
+    job = create_compressed_job(tmp_path, file_count=2, row_count=10_000)
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker("--disk-limit", "0")
+        assert json.loads(worker.run_job(job))["row_count"] == 20_000
+        assert measure_unlinked_mib(worker) == 0
+
+
 def test_blocks_are_reused_or_removed_after_loss_of_owner_file(tmp_path):
-    def measure_cache_mib():
-        return sum(path.stat().st_blocks * 512 for path in (tmp_path / "cache").rglob("*.blocks")) / MEBIBYTE
-
     with Deployment(tmp_path) as deployment:
         job = deployment.generate_job(row_count=100_000, feature_count=20)
         options = ("--data-directory", job["input"]["paths"][0])
         worker = start_limited_worker(deployment, *options)
         worker.run_job(job, kind="prepare")
         worker.stop_process()
-        assert measure_cache_mib() > 0.7 * LIMIT_MIB
+        assert measure_block_mib(tmp_path) > 0.7 * LIMIT_MIB
         next((tmp_path / "cache").rglob("owner")).unlink()
         worker = start_limited_worker(deployment, *options)
         worker.run_job(job, kind="prepare")
-        assert measure_cache_mib() <= 1.2 * LIMIT_MIB
+        assert measure_block_mib(tmp_path) <= 1.2 * LIMIT_MIB
         deployment.read_output("prepared", "drop", "all", "--cluster", worker.address)
-        wait_until(lambda: measure_cache_mib() < 0.1 * LIMIT_MIB)
+        wait_until(lambda: measure_block_mib(tmp_path) < 0.1 * LIMIT_MIB)

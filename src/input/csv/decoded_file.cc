@@ -20,6 +20,8 @@ namespace {
 
 // The unit of checksums.
 constexpr uint64_t kPageBytes = uint64_t{64} << 10;
+// Such content is accepted at any disk limit, because each read can afford to decode it.
+constexpr uint64_t kMaxUnstoredBytes = uint64_t{4} << 20;
 
 class Utf8Converter {
  public:
@@ -74,16 +76,26 @@ class DecodedFile final : public DecodedContent {
 
   void write_content(const FileReader& reader, uint64_t prefix_size) {
     const std::shared_ptr<TemporaryFile> file = open_temporary_file(reader);
+    bool has_room = true;
     decode_pages(reader, prefix_size, *file, [&](uint64_t offset, ByteView page) {
       size_ = offset + page.size();
       check_decoded_size(reader, size_);
       checksums_.push_back(compute_checksum(page));
-      while (!page.empty()) {
+      has_room = has_room && pool_.try_grow_file(*file, size_);
+      while (has_room && !page.empty()) {
         const ssize_t size = ::write(file->descriptor, page.data(), page.size());
         if (size == 0 || (size < 0 && errno != EINTR)) throw_io_error(reader, size == 0 ? EIO : errno);
         page.remove_prefix(std::max<ssize_t>(size, 0));
       }
     });
+    // Two partial files could keep each other from ever being complete.
+    if (!has_room) pool_.remove_file(file);
+    if (size_ > std::max(pool_.get_disk_limit(), kMaxUnstoredBytes)) {
+      throw_refused(
+          "cannot decode file {}: its text has {} bytes, but --disk-limit is {} bytes; raise --disk-limit to at least "
+          "{}MiB, or save the file as UTF-8, plain or in gzip",
+          quote_text(reader.get_uri()), size_, pool_.get_disk_limit(), ((size_ - 1) >> 20) + 1);
+    }
   }
 
   void read_content(const FileReader& reader, uint64_t offset, std::span<char> destination) const override {
@@ -92,14 +104,18 @@ class DecodedFile final : public DecodedContent {
     const std::lock_guard lock(repair_mutex_);
     if (try_read_pages(*file, offset, destination)) return;
     // `destination` is filled from memory, because the disk may corrupt or reject the rewritten pages too.
+    const bool has_room = pool_.try_grow_file(*file, size_);
+    const uint64_t end_offset = (offset + destination.size() + kPageBytes - 1) / kPageBytes * kPageBytes;
+    const uint64_t expected_size = has_room ? size_ : std::min(size_, end_offset);
     uint64_t decoded_size = 0;
-    decode_pages(reader, size_, *file, [&](uint64_t page_offset, ByteView page) {
+    decode_pages(reader, expected_size, *file, [&](uint64_t page_offset, ByteView page) {
       if (compute_checksum(page) != checksums_[page_offset / kPageBytes]) return;
       decoded_size += page.size();
       copy_overlap(page_offset, page, offset, destination);
+      if (!has_room) return;
       [[maybe_unused]] const ssize_t size = ::pwrite(file->descriptor, page.data(), page.size(), page_offset);
     });
-    if (decoded_size != size_)
+    if (decoded_size != expected_size)
       throw_unavailable("cannot decode file {} again: its content differs", quote_text(reader.get_uri()));
   }
 
@@ -128,14 +144,11 @@ class DecodedFile final : public DecodedContent {
     if (begin < end) page.copy(&destination[begin - offset], end - begin, begin - page_offset);
   }
 
-  // Calls write_page(offset, page) for each page that begins before `prefix_size`, and records the growth of `file`.
+  // Calls write_page(offset, page) for each page that begins before `prefix_size`, and records the use of `file`.
   template <typename PageWriter>
   void decode_pages(const FileReader& reader, uint64_t prefix_size, TemporaryFile& file, PageWriter write_page) const {
-    constexpr uint64_t kEvictionIntervalBytes = 16 * kPageBytes;
     const auto start_time = TemporaryFile::Clock::now();
     const auto consume_page = [&](uint64_t page_offset, ByteView content) {
-      file.size_bytes = std::max<uint64_t>(file.size_bytes, page_offset + content.size());
-      if (file.size_bytes % kEvictionIntervalBytes == 0) pool_.evict_files();
       write_page(page_offset, content);
       file.last_use_time = TemporaryFile::Clock::now();
       file.write_duration = file.last_use_time.load() - start_time;

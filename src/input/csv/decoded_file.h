@@ -10,8 +10,9 @@
 namespace exactsplit {
 
 // Decompresses a file and converts it from `encoding`, unless that is empty, into an unlinked temporary file. May stop
-// after `prefix_size` bytes. Throws kRefused for invalid content or more than kMaxDecodedContentBytes, and kUnavailable
-// if the temporary file cannot be written. A read that finds it corrupt or evicted decodes the original file again.
+// after `prefix_size` bytes. Throws kRefused for invalid content, or more than kMaxDecodedContentBytes or the disk
+// limit, and kUnavailable if the temporary file cannot be written. A read that finds it corrupt, evicted or without
+// room decodes the original file again.
 std::shared_ptr<const DecodedContent> decode_to_temporary_file(const FileReader& reader,
                                                                arrow::Compression::type compression,
                                                                const std::string& encoding, uint64_t prefix_size);

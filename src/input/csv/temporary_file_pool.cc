@@ -37,30 +37,55 @@ std::shared_ptr<TemporaryFile> TemporaryFilePool::create_file() {
 
 void TemporaryFilePool::remove_file(const std::shared_ptr<TemporaryFile>& file) {
   const std::lock_guard lock(mutex_);
-  std::erase(files_, file);
+  if (std::erase(files_, file) == 0) return;
+  used_bytes_ -= file->size_bytes;
+  file->is_removed = true;
 }
 
-void TemporaryFilePool::evict_files() {
+void TemporaryFilePool::set_sharer(Sharer sharer) {
+  const std::lock_guard lock(sharer_mutex_);
+  sharer_ = std::move(sharer);
+}
+
+bool TemporaryFilePool::try_grow_file(TemporaryFile& file, uint64_t size_bytes) {
+  constexpr uint64_t kEvictionIntervalBytes = uint64_t{1} << 20;
+  const std::lock_guard sharer_lock(sharer_mutex_);
+  if (size_bytes <= file.size_bytes) return true;
+  const uint64_t growth_bytes = size_bytes - file.size_bytes;
+  const uint64_t other_bytes = growth_bytes + (sharer_.get_used_bytes ? sharer_.get_used_bytes() : 0);
+  const bool lacks_room = used_bytes_ + other_bytes > disk_limit_;
+  if (lacks_room || size_bytes / kEvictionIntervalBytes != file.size_bytes / kEvictionIntervalBytes)
+    evict_files(other_bytes);
+  std::unique_lock lock(mutex_);
+  if (file.is_removed || used_bytes_ + growth_bytes > disk_limit_) return false;
+  used_bytes_ += growth_bytes;
+  file.size_bytes = size_bytes;
+  lock.unlock();
+  if (lacks_room && sharer_.evict_excess) sharer_.evict_excess();
+  return true;
+}
+
+void TemporaryFilePool::evict_files(uint64_t other_bytes) {
   std::error_code error;  // The space is then unlimited, and the caller's write reports the cause.
   const uint64_t available_bytes = std::filesystem::space(std::filesystem::temp_directory_path(error), error).available;
   const int64_t max_file_count = compute_descriptor_budget().temporary_file_count;
   std::vector<std::shared_ptr<TemporaryFile>> evicted_files;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);
-  uint64_t total_bytes = 0;
-  for (const auto& file : files_) total_bytes += file->size_bytes;
-  const uint64_t max_bytes = std::min<uint64_t>(disk_limit_, available_bytes / 2 + total_bytes / 2);
+  const uint64_t max_bytes = std::min<uint64_t>(disk_limit_ - std::min<uint64_t>(disk_limit_, other_bytes),
+                                                available_bytes / 2 + used_bytes_ / 2);
   const auto lacks_descriptor = [&] {
     return std::cmp_greater_equal(files_.size() - evicted_files.size(), max_file_count);
   };
-  if (!lacks_descriptor() && total_bytes <= max_bytes) return;
+  if (!lacks_descriptor() && used_bytes_ <= max_bytes) return;
   std::multimap<TemporaryFile::Clock::time_point, size_t> idle_file_indices;
   for (size_t index = 0; index < files_.size(); ++index) {
     if (files_[index].use_count() == 1) idle_file_indices.emplace(files_[index]->last_use_time, index);
   }
   for (const auto& [last_use_time, index] : idle_file_indices) {
     const bool is_expired = TemporaryFile::Clock::now() - last_use_time > files_[index]->write_duration.load();
-    if (!lacks_descriptor() && (total_bytes <= max_bytes || !is_expired)) continue;
-    total_bytes -= std::min<uint64_t>(total_bytes, files_[index]->size_bytes);
+    if (!lacks_descriptor() && (used_bytes_ <= max_bytes || !is_expired)) continue;
+    used_bytes_ -= files_[index]->size_bytes;
+    files_[index]->is_removed = true;
     evicted_files.push_back(std::move(files_[index]));
   }
   std::erase(files_, nullptr);

@@ -92,11 +92,15 @@ int try_create_directories(const fs::path& path) {
                           std::generic_category().message(error_number)));
 }
 
-void create_writable_directory(const fs::path& directory, const Volume& volume) {
+void create_accessible_directory(const fs::path& directory, const Volume& volume) {
   revalidate_ancestors(directory);
   if (const int error_number = try_create_directories(directory))
     throw_directory_error(directory, error_number, volume);
   if (::access(directory.c_str(), R_OK | W_OK | X_OK) != 0) throw_directory_error(directory, errno, volume);
+}
+
+void create_writable_directory(const fs::path& directory, const Volume& volume) {
+  create_accessible_directory(directory, volume);
   check_file_creation(directory);
   create_directories_durably(directory);
 }
@@ -162,6 +166,32 @@ auto OutputDirectory::run_operation(std::chrono::milliseconds timeout, Function 
 
 uint64_t OutputDirectory::claim_directory() const {
   return run_operation(kOperationTimeout, &OutputDirectory::store_identity, ConfinedDirectory::Creation::kIfAbsent);
+}
+
+void OutputDirectory::create_shared_directory() const {
+  if (is_s3()) return;
+  const auto create_directory = [](const OutputDirectory& output) {
+    output.check_volume();
+    create_accessible_directory(output.get_file_path(), output.volume_);
+  };
+  run_operation(kOperationTimeout, create_directory, ConfinedDirectory::Creation::kIfAbsent);
+}
+
+void OutputDirectory::run_shared_write(std::chrono::milliseconds timeout, std::function<void()> write) const {
+  const auto check_and_write = [write = std::move(write)](const OutputDirectory& output) {
+    output.check_volume();
+    try {
+      write();
+    } catch (const Error& error) {
+      if (error.get_cause() == ErrorCause::kAccessDenied) {
+        throw_refused("cannot write to {}: {}; give the workers access, or name another output",
+                      quote_text(output.prefix_), error.what());
+      }
+      if (!output.is_s3()) create_accessible_directory(output.get_file_path(), output.volume_);
+      throw;
+    }
+  };
+  run_operation(timeout, check_and_write, ConfinedDirectory::Creation::kIfAbsent);
 }
 
 std::optional<OutputIdentity> OutputDirectory::find_unused_claim() const {

@@ -50,6 +50,11 @@ class OutputDirectory {
   // create files atomically.
   [[nodiscard]] uint64_t claim_directory() const;
 
+  // For a directory that jobs share without a claim. Creates it, and throws kRefused if it can never be written.
+  void create_shared_directory() const;
+  // Runs `write` on such a directory, as run_output_operation does.
+  void run_shared_write(std::chrono::milliseconds timeout, std::function<void()> write) const;
+
   // Returns the content of _JOB if the directory has no other files than temporary ones.
   [[nodiscard]] std::optional<OutputIdentity> find_unused_claim() const;
   // Replaces _JOB with this job's, if find_unused_claim still gives `owner`. That job must have ended.

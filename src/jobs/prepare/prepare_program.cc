@@ -5,6 +5,7 @@
 #include "blocks/archive_records.h"
 #include "input/dataset.h"
 #include "jobs/apply/apply_program.h"
+#include "jobs/apply/output_directory.h"
 #include "jobs/freeze/freeze_program.h"
 #include "jobs/prepare/prepare_step.h"
 #include "model/job.h"
@@ -41,6 +42,8 @@ class PrepareProgram final : public StagedProgram {
         freezing_(context, manifest_progress_, [this](auto&&... arguments) { source_.insert_column(arguments...); }),
         context_(freezing_.get_context()),
         source_(context_) {
+    if (const std::string output = parse_parameters(context.parameters).output; !output.empty())
+      OutputDirectory(context.dataset->get_storage(), output, {}, context.output_volume).create_shared_directory();
     add_repeated_stage([this] { return freezing_.create_step(); },
                        [this](const ResultEntries& decision) { freezing_.apply_decision(decision); });
     add_stage([this] { return create_block_step(); },

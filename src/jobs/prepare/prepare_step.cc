@@ -4,6 +4,7 @@
 #include <future>
 #include <map>
 #include <ranges>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -14,7 +15,8 @@
 #include "common/io_task_runner.h"
 #include "input/dataset.h"
 #include "input/io/read_statistics.h"
-#include "jobs/apply/output_timeout.h"
+#include "input/paths/file_uri.h"
+#include "jobs/apply/output_directory.h"
 #include "model/job.h"
 #include "model/score_columns.h"
 #include "shard/block_transfer.h"
@@ -67,12 +69,15 @@ PrepareTile plan_score_tile(const Job& job, ColumnSpan columns) {
   return tile;
 }
 
-void run_uploads(const std::string& uri, const Volume& volume, const std::vector<std::function<void()>>& uploads) {
-  if (!is_uri(uri) && is_volume_missing(volume, uri)) {
-    throw_unavailable("cannot write to {}: this worker has no volume mounted at {}", quote_text(uri),
-                      quote_text(volume.mount_point));
-  }
+void run_uploads(const std::vector<std::function<void()>>& uploads) {
   IoTaskRunner().run_parallel(uploads.size(), [&](size_t index) { uploads[index](); });
+}
+
+// Returns whether the member with the first row of the piece's stripe uploads all of its rows, which serve any later
+// plan. Otherwise each member uploads its piece.
+bool is_uploaded_as_stripe(const JobContext& context, const Piece& piece) {
+  return piece.rows != piece.stripe && piece.stripe.size() <= context.cluster.shard_rows &&
+         std::ranges::none_of(context.dataset->list_files(piece.stripe), is_local_uri);
 }
 
 void store_column_sums(const BinSource& source, const BlockTransfer& transfer, const ColumnSums* column_sums,
@@ -120,8 +125,11 @@ class PrepareBuilder final : public PartialBuilder {
     };
     std::vector<RecordedBlock> recorded;
     for (int attempt_count = 1;; ++attempt_count) {
+      std::vector<RecordedBlock> uploaded = prepare_last_stripe(shard);
       recorded = JobBlocks::record_blocks(/*keeps_contents=*/archive_ != nullptr, prepare_blocks);
-      if (archive_ == nullptr || try_start_uploads(recorded)) break;
+      if (archive_ == nullptr) break;
+      append_uploaded_blocks(shard, recorded, uploaded);
+      if (try_start_uploads(uploaded)) break;
       if (attempt_count == kMaxAttemptCount)
         throw_unavailable("cannot upload blocks to {}: this worker cannot read its copies", quote_text(archive_uri_));
     }
@@ -153,10 +161,35 @@ class PrepareBuilder final : public PartialBuilder {
     if (uploads_.valid()) uploads_.get();
   }
 
+  // Returns the blocks of a stripe that begins in `shard` and ends after it, if this member uploads those.
+  [[nodiscard]] std::vector<RecordedBlock> prepare_last_stripe(RowRange shard) const {
+    if (archive_ == nullptr) return {};
+    const std::shared_ptr<const ShardPieces> pieces = source_.get_pieces(shard);
+    const Piece& piece = pieces->pieces.back();
+    if (piece.rows.begin != piece.stripe.begin || !is_uploaded_as_stripe(source_.get_context(), piece)) return {};
+    return JobBlocks::record_blocks(/*keeps_contents=*/true, [&] {
+      for (const ManifestColumn* column : tile_.columns) source_.prepare_blocks(piece.stripe, *column);
+    });
+  }
+
+  void append_uploaded_blocks(RowRange shard, const std::vector<RecordedBlock>& recorded,
+                              std::vector<RecordedBlock>& uploaded) const {
+    const std::shared_ptr<const ShardPieces> pieces = source_.get_pieces(shard);
+    std::set<std::string> omitted_stripes;
+    for (const Piece& piece : pieces->pieces) {
+      if (is_uploaded_as_stripe(source_.get_context(), piece)) omitted_stripes.insert(piece.stripe_digest);
+    }
+    std::ranges::copy_if(recorded, std::back_inserter(uploaded),
+                         [&](const RecordedBlock& block) { return !omitted_stripes.contains(block.key.stripe); });
+  }
+
   // Returns false if a block that must be uploaded is unreadable. It is then erased, so the next attempt builds it.
   bool try_start_uploads(std::vector<RecordedBlock>& recorded) {
-    std::map<std::pair<std::string, uint32_t>, std::vector<RecordedBlock*>> objects;
-    for (RecordedBlock& block : recorded) objects[{block.key.stripe, block.key.column_group}].push_back(&block);
+    std::map<std::tuple<std::string, uint32_t, uint32_t, uint32_t>, std::vector<RecordedBlock*>> objects;
+    for (RecordedBlock& block : recorded) {
+      const BlockKey& key = block.key;
+      objects[{key.stripe, key.coverage.first_row, key.coverage.end_row, key.column_group}].push_back(&block);
+    }
     wait_for_uploads();
     std::erase_if(objects, [&](const auto& object) {
       std::vector<BlockKey> keys;
@@ -180,9 +213,10 @@ class PrepareBuilder final : public PartialBuilder {
       }
       uploads.push_back(archive_->create_upload(blocks, source_.get_context().dataset->get_storage().scope));
     }
-    uploads_ =
-        std::async(std::launch::async | std::launch::deferred, run_output_operation, archive_uri_, kUploadTimeout,
-                   std::bind_front(run_uploads, archive_uri_, source_.get_context().output_volume, std::move(uploads)));
+    const JobContext& context = source_.get_context();
+    uploads_ = std::async(std::launch::async | std::launch::deferred, &OutputDirectory::run_shared_write,
+                          OutputDirectory(context.dataset->get_storage(), archive_uri_, {}, context.output_volume),
+                          kUploadTimeout, std::bind_front(run_uploads, std::move(uploads)));
     return true;
   }
 

@@ -1,6 +1,7 @@
 #include "worker/engine/step_executor.h"
 
 #include "cache/heap.h"
+#include "cache/memory_limit.h"
 #include "common/computation_scope.h"
 #include "common/stopwatch.h"
 #include "input/io/file_reader.h"
@@ -41,6 +42,11 @@ TaskTimes take_task_times() {
           totals.cpu_seconds - previous.cpu_seconds};
 }
 
+std::shared_ptr<void> reserve_handler_memory(JobCache& cache, RowRange shard) {
+  const std::optional<Reservation> reservation = cache.try_reserve(compute_thread_scratch_bytes(shard.size()));
+  return reservation ? std::make_shared<Reservation>(*reservation) : nullptr;
+}
+
 // Encoding the manifest and the policy may take more than the state once more, so cached data makes what room it can.
 std::optional<Reservation> reserve_output_memory(JobCache& cache) {
   for (uint64_t size_bytes = cache.get_state_bytes() / 2 * 3; size_bytes >= kMebibyte; size_bytes -= size_bytes / 8) {
@@ -78,7 +84,8 @@ StepExecutor::StepExecutor(EngineResources& resources, std::shared_ptr<JobLoader
                  // Half of the time after which a member that completes no task is evicted.
                  .reply_timeout = 10 * resources.options.failure_timeout,
                  .replanning_timeout = 2 * resources.options.failure_timeout,
-                 .run_handler = std::bind_front(&StepExecutor::run_handler, this)}) {}
+                 .run_handler = std::bind_front(&StepExecutor::run_handler, this),
+                 .reserve_memory = std::bind_front(reserve_handler_memory, std::ref(loader_->get_cache()))}) {}
 
 StepExecutor::~StepExecutor() {
   exchange_.end_step();

@@ -159,7 +159,7 @@ JobExchange::JobExchange(ExchangeDispatcher& dispatcher, Options options)
     : dispatcher_(dispatcher),
       options_(std::move(options)),
       server_({options_.thread_count, options_.max_queued_bytes, std::bind_front(&JobExchange::send_frame, this),
-               options_.run_handler}) {
+               options_.run_handler, options_.reserve_memory}) {
   dispatcher_.add_receiver(options_.job_key, *this);
 }
 

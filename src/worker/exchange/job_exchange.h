@@ -39,6 +39,7 @@ class JobExchange final : public MemberExchange, private ExchangeDispatcher::Rec
     Clock::duration reply_timeout;
     Clock::duration replanning_timeout;
     decltype(RequestServer::Options::run_handler) run_handler;
+    decltype(RequestServer::Options::reserve_memory) reserve_memory;
   };
 
   // `dispatcher` must outlive the exchange.

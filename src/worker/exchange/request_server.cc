@@ -204,8 +204,13 @@ void RequestServer::serve_requests(RequestLevel level_id) {
   }
 }
 
-void RequestServer::serve_request(const Method& method, const ExchangeFrame& request, SendWindow& window) const {
+void RequestServer::serve_request(const Method& method, const ExchangeFrame& request, SendWindow& window) {
   window.wait_for_room();
+  std::unique_lock uncharged_lock(levels_[static_cast<size_t>(method.description.level)].uncharged_handler_mutex,
+                                  std::try_to_lock);
+  const std::shared_ptr<void> charge =
+      !uncharged_lock && options_.reserve_memory ? options_.reserve_memory(request.header.shard) : nullptr;
+  if (!uncharged_lock && !charge) uncharged_lock.lock();
   std::optional<Bytes> reply;
   try {
     options_.run_handler(request.header, [&] { reply = method.handler(request.header.shard, request.payload); });

@@ -28,6 +28,8 @@ class RequestServer {
     std::function<void(ExchangeFrame response, TrafficKind kind)> send_response;
     // Wraps each call of a handler. An exception of `call` must pass through it.
     std::function<void(const ExchangeHeader& request, const std::function<void()>& call)> run_handler;
+    // Returns the charge for a handler's scratch memory and reply, or null. One handler of each level needs none.
+    std::function<std::shared_ptr<void>(RowRange shard)> reserve_memory;
   };
 
   explicit RequestServer(Options options);
@@ -68,12 +70,13 @@ class RequestServer {
     std::map<Incarnation, uint64_t> last_turns;  // By peer: turn_count when its latest request of the step started.
     std::vector<std::thread> threads;
     std::condition_variable request_available;
+    std::mutex uncharged_handler_mutex;
   };
 
   // Returns the waiting request to start next, or the end. Requires mutex_.
   static std::list<ExchangeFrame>::iterator select_request(Level& level);
   void serve_requests(RequestLevel level_id);
-  void serve_request(const Method& method, const ExchangeFrame& request, SendWindow& window) const;
+  void serve_request(const Method& method, const ExchangeFrame& request, SendWindow& window);
   void send_status(const ExchangeFrame& request, ExchangeFrameKind kind) const;
   // These require mutex_.
   void queue_request(ExchangeFrame request);
