@@ -12,6 +12,7 @@ worse. The connection limit followed only `--memory-limit`.
 `TemporaryFilePool` closes the least recently used decoded files beyond their share, beyond `--disk-limit`, or beyond half of
 the space in `TMPDIR`. A later read decodes the file again, as after corruption. Files that are in use, or have been idle for
 less time than their decoding took, keep their space: otherwise each block of a large file would decode all of it.
+The disk limit [has since become a hard one](disk-limit-exceeded.md).
 
 **Test.** `tests/integration/test_descriptor_limit.py`.
 

@@ -68,7 +68,6 @@ def test_result_resumes_job_whose_temporary_worker_was_killed_with_its_command(t
         assert json.loads(policy)["row_count"] == 6000
 
 
-@pytest.mark.xfail(strict=True, reason="every error of the output counts as a failed read of the input")
 @pytest.mark.parametrize("output", ["regular_file", "regular_file/blocks"])
 def test_preparation_with_invalid_output_is_refused(tmp_path, output):
     (tmp_path / "regular_file").touch()

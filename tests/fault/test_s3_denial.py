@@ -90,6 +90,19 @@ def test_job_succeeds_after_temporary_rejection(deployment, rejecter, job, near_
     assert worker.wait_for_result(job_path).decode() == near_tie_case.policy
 
 
+def test_preparation_is_refused_for_denied_output_and_outlasts_expired_token(deployment, rejecter, job):
+    worker = deployment.start_worker()
+    members = {"kind": "prepare", "parameters": {"output": f"s3://{BUCKET}/blocks"}}
+    with rejecter.reject_requests(r"PUT \S*/blocks/", 403, "AccessDenied"):
+        outcome = worker.wait_for_outcome(worker.submit_job(job, **members))
+    assert outcome["state"] == "refused"
+    assert f"s3://{BUCKET}/blocks" in outcome["error"]
+    with rejecter.reject_requests(r"PUT \S*/blocks/", 400, "ExpiredToken"):
+        job_path = worker.submit_job(job, **members)
+        wait_until(lambda: re.search("cannot use the output .*HTTP status 400", worker.log_path.read_text()))
+    assert json.loads(worker.wait_for_result(job_path))["uploaded_bytes"] > 0
+
+
 def test_client_reports_denied_input_and_job_resumes_with_permission(deployment, rejecter, job, near_tie_case):
     worker = deployment.start_worker()
     job_path = deployment.directory / "job.json"

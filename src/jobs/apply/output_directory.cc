@@ -183,7 +183,9 @@ void OutputDirectory::run_shared_write(std::chrono::milliseconds timeout, std::f
     try {
       write();
     } catch (const Error& error) {
-      if (error.get_cause() == ErrorCause::kAccessDenied) {
+      // An expired token has the status 400, and may be renewed.
+      if (error.get_cause() == ErrorCause::kAccessDenied &&
+          std::string_view(error.what()).find("HTTP status 403") != std::string_view::npos) {
         throw_refused("cannot write to {}: {}; give the workers access, or name another output",
                       quote_text(output.prefix_), error.what());
       }

@@ -7,6 +7,7 @@
 #include <future>
 #include <random>
 
+#include "unit/wait_until.h"
 #include "worker/engine/event_loop.h"
 
 namespace exactsplit {
@@ -50,10 +51,16 @@ class JobExchangeTest : public testing::Test {
   JobExchange& start_member(size_t index, const MemberExchange::Handler& leaf_handler = echo_argument) {
     exchanges_[index] = std::make_unique<JobExchange>(
         dispatchers_[index], JobExchange::Options{.job_key = "job",
+                                                  .thread_count = thread_count_,
                                                   .max_queued_bytes = 1'000,
                                                   .reply_timeout = reply_timeout_,
                                                   .replanning_timeout = 100ms,
-                                                  .run_handler = [](const auto& /*request*/, auto& call) { call(); }});
+                                                  .run_handler = [](const auto& /*request*/, auto& call) { call(); },
+                                                  .reserve_memory =
+                                                      [this](RowRange /*shard*/) {
+                                                        ++reservation_count_;
+                                                        return nullptr;
+                                                      }});
     JobExchange& exchange = *exchanges_[index];
     registrations_.push_back(exchange.register_handler(kLeafMethod, leaf_handler));
     registrations_.push_back(exchange.register_handler(kNestedMethod, [&exchange, index](RowRange, ByteView argument) {
@@ -81,6 +88,8 @@ class JobExchangeTest : public testing::Test {
   std::function<void(ExchangeHeader&)> alter_header_;
   std::function<size_t(const ExchangeHeader&)> count_deliveries_;  // Runs on the network's thread.
   RangeSet unreadable_rows_;
+  size_t thread_count_ = 1;
+  std::atomic<size_t> reservation_count_ = 0;
   std::atomic<bool> holds_charges_ = false;
   std::vector<std::shared_ptr<void>> held_charges_;
   EventLoop network_;
@@ -211,6 +220,22 @@ TEST_F(JobExchangeTest, AnswersEachRequiredRequestDespiteLostAndDuplicatedFrames
   }
   for (size_t seed = 0; seed < replies.size(); ++seed)
     EXPECT_EQ(replies[seed].get(), fmt::format("{}:{}", (seed + 1) % 3, seed));
+}
+
+TEST_F(JobExchangeTest, RunsOneHandlerAtATimeWithoutMemory) {
+  thread_count_ = 3;
+  std::atomic<size_t> running_count = 0;
+  JobExchange& exchange = start_member(0);
+  start_member(1, [&](RowRange, ByteView) {
+    EXPECT_EQ(++running_count, 1);
+    EXPECT_TRUE(wait_until([this] { return reservation_count_ == 2; }));
+    --running_count;
+    return Bytes();
+  });
+  std::vector<std::unique_ptr<PendingReply>> replies;
+  for (const char* argument : {"a", "b", "c"})
+    replies.push_back(exchange.send_request(kLeafMethod, get_target(1), argument));
+  for (const std::unique_ptr<PendingReply>& reply : replies) EXPECT_EQ(reply->wait_for_reply(), "");
 }
 
 TEST_F(JobExchangeTest, ServesPeersInTurn) {
