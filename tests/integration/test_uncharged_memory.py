@@ -127,7 +127,6 @@ def test_delta_checkpoint_is_charged(deployment, tmp_path):
     assert_job_fits(deployment, 96, create_job(input={"paths": [str(log.directory)]}))
 
 
-@pytest.mark.xfail(strict=False, reason="each member uploads all earlier blocks again, and a search fetches them all")
 def test_repeated_preparation_multiplies_neither_output_nor_memory(deployment, tmp_path):
     worker_counts = [2, 3, 4, 5]
     job = deployment.generate_job("--files", 1, row_count=260_000, feature_count=8)
@@ -144,5 +143,5 @@ def test_repeated_preparation_multiplies_neither_output_nor_memory(deployment, t
     arguments = ["prepare", "--output", tmp_path / "blocks", "--json", "--workers"]
     summaries = [json.loads(run_on_new_workers(*arguments, count)) for count in worker_counts]
     output_bytes = sum(path.stat().st_size for path in (tmp_path / "blocks").rglob("*") if path.is_file())
-    assert output_bytes <= 3 * len(worker_counts) * summaries[0]["size_bytes"]
+    assert output_bytes <= 1.05 * summaries[0]["size_bytes"]
     assert_job_fits(deployment, 96, job)
