@@ -97,9 +97,11 @@ def test_removes_results_from_full_volume(tmp_path, has_cluster, has_earlier_run
         assert (counts["succeeded-jobs"], counts["manifests"]) == (3, 3)
 
 
-def start_on_volume(deployment):
+def start_on_volume(deployment, *options):
     """Returns a worker whose store is on a small volume, and the path of another file there."""
-    worker = deployment.start_worker(launcher=[*UNSHARE, "--mount", "sh", "-c", MOUNT_SCRIPT, deployment.store])
+    worker = deployment.start_worker(
+        *options, launcher=[*UNSHARE, "--mount", "sh", "-c", MOUNT_SCRIPT, deployment.store]
+    )
     return worker, Path(f"/proc/{worker.process.pid}/root{deployment.store}/other.log")
 
 
@@ -144,6 +146,60 @@ def test_revokes_token_through_another_worker_if_the_writes_of_the_first_block(t
         with file_faults.enable_fault("blocked_sync", f"{deployment.store}/*"):
             deployment.read_output("token", "revoke", "alice", "--timeout", "30s", "--cluster", addresses)
             assert user.send_request("GET", "/v1/jobs").status == 403
+
+
+def test_cancels_jobs_on_full_volume_and_leaves_space_for_gc(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        long_job = deployment.generate_long_job()
+        job_paths = [worker.submit_job(long_job, request_id=str(index)) for index in range(20)]
+        worker.process.kill()
+        worker.process.wait()
+        worker, other_path = start_on_volume(deployment, "--pool", "other")  # It does not resume the jobs.
+        run_gc(deployment, worker)
+        statuses = []
+        for job_path in job_paths:
+            fill_volume(other_path)
+            statuses.append(worker.send_request("POST", job_path + "/cancel", {}).status)
+        assert statuses[0] == 200
+        assert other_path.with_name("ballast").stat().st_size > 64 << 10
+
+
+def test_runs_on_another_worker_if_the_writes_of_the_first_block(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        blocked_worker, worker = deployment.start_worker(launcher=file_faults.launcher), deployment.start_worker()
+        addresses = f"{blocked_worker.address},{worker.address}"
+        with file_faults.enable_fault("blocked_sync", f"{deployment.store}/*"):
+            deployment.read_output("gc", "--older-than", "1d", "--timeout", "30s", "--cluster", addresses)
+
+
+def test_removes_only_old_temporary_files_of_the_store(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        (content,) = (path.read_bytes() for path in deployment.store.glob("clusters/*"))
+        (directory := deployment.store / "jobs/a/plans").mkdir(parents=True)
+        paths = [directory / f".tmp-{index:016x}" for index in range(4)] + [directory / ".tmp-notes"]
+        for path, file_content in zip(paths, [content, b"", content, b"a letter", content], strict=True):
+            path.write_bytes(file_content)
+            os.utime(path, (0, time.time() - 60 if path == paths[2] else 0))
+        assert run_gc(deployment, worker, "--dry-run") == run_gc(deployment, worker) == {"leftovers": 2}
+        assert sorted(directory.iterdir()) == paths[2:]
+
+
+@pytest.mark.xfail(strict=True, reason="A copy can take the outcome before the removal, and the manifest after it")
+def test_job_that_is_removed_during_a_backup_is_absent_or_has_its_bundle(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        job_id = finish_job(worker, deployment.generate_job(), "old")["id"]
+        backup = tmp_path / "backup"
+        shutil.copytree(deployment.store / "records", backup / "records")
+        shutil.copytree(deployment.store / "outcomes", backup / "outcomes", ignore=shutil.ignore_patterns("objects"))
+        run_gc(deployment, worker, kinds=ALL_KINDS)
+        worker.stop_process()
+        shutil.copytree(backup, deployment.store, dirs_exist_ok=True)  # Completes the copy with the remaining objects.
+        worker = deployment.start_worker()
+        if worker.send_request("GET", f"/v1/jobs/{job_id}").status != 404:
+            export_bundle(deployment, worker, job_id)
 
 
 @pytest.mark.parametrize("pattern", ["manifests/*", "inventories/*"])

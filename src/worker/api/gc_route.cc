@@ -5,6 +5,7 @@
 #include "worker/api/submitted_policies.h"
 #include "worker/job_store/audit_log.h"
 #include "worker/retention/garbage_collector.h"
+#include "worker/retention/store_directory.h"
 #include "worker/retention/store_space.h"
 
 namespace exactsplit {
@@ -50,6 +51,8 @@ HttpResponse post_gc(ApiContext& context, const HttpRequest& request) {
   options.prepare_removal = std::bind_front(index_earlier_result, std::ref(context));
   Store& store = context.services.store;
   store.check_readable();
+  const std::optional<std::string> directory = parse_store_directory(context.store_uri);
+  if (directory && !options.is_dry_run) check_writes_return(*directory);
   GcReport report;
   const auto begin_run = [&] {
     options.cutoff_time_ms = std::max<int64_t>(fetch_current_time_ms(store, report) - age_ms, 0);
@@ -70,6 +73,7 @@ HttpResponse post_gc(ApiContext& context, const HttpRequest& request) {
       begin_run();
     }
   }
+  if (directory) remove_temporary_files(*directory, options, report);
   report = collect_garbage(store, context.services.job_store, options, std::move(report));
   if (!options.is_dry_run && !put_ballast(store))
     report.warnings.insert("the store is still full; lower --older-than, or name further kinds with --include");

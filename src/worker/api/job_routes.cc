@@ -27,6 +27,7 @@
 #include "worker/job_store/audit_log.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
+#include "worker/retention/store_space.h"
 #include "worker/runtime/log.h"
 #include "worker/runtime/not_found_error.h"
 
@@ -333,7 +334,9 @@ HttpResponse get_report(ApiContext& context, const HttpRequest& request) {
 }
 
 HttpResponse post_cancellation(ApiContext& context, const HttpRequest& request) {
-  cancel_job(context, get_job_id(request), "a client cancelled the job", get_request_owner(request).name);
+  write_with_freed_space(context.services.store, /*keeps_reserve=*/true, [&] {
+    cancel_job(context, get_job_id(request), "a client cancelled the job", get_request_owner(request).name);
+  });
   return create_json_response(describe_stored_job(context, get_job_id(request)));
 }
 

@@ -91,16 +91,9 @@ HttpResponse store_revocations(ApiContext& context, const HttpRequest& request) 
 
 // A user who fills the store must not keep a token by that.
 HttpResponse revoke_tokens(ApiContext& context, const HttpRequest& request) {
-  Store& store = context.services.store;
-  try {
-    return store_revocations(context, request);
-  } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kUnavailable) throw;
-    store.check_readable();
-  }
-  free_space(store, get_unix_time_ms());
-  HttpResponse response = store_revocations(context, request);
-  put_ballast(store);
+  HttpResponse response;
+  write_with_freed_space(context.services.store, /*keeps_reserve=*/false,
+                         [&] { response = store_revocations(context, request); });
   return response;
 }
 

@@ -15,6 +15,18 @@ constexpr size_t kBallastSize = size_t{256} << 10;
 constexpr size_t kBallastStepSize = size_t{16} << 10;
 constexpr std::chrono::seconds kBallastTimeout{5};
 
+bool has_space(Store& store) {
+  const std::string key = "checks/space-" + encode_hex(generate_random_bytes(8));
+  try {
+    store.overwrite(key, generate_random_bytes(kBallastStepSize));
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) throw;
+    return false;
+  }
+  store.remove(key);
+  return true;
+}
+
 }  // namespace
 
 bool put_ballast(Store& store) {
@@ -47,6 +59,24 @@ GcReport free_space(Store& store, int64_t cutoff_time_ms) {
       run.remove_object(entry.key, GarbageKind::kLeftovers);
   });
   return run.get_report();
+}
+
+void write_with_freed_space(Store& store, bool keeps_reserve, const std::function<void()>& write) {
+  try {
+    return write();
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) throw;
+    store.check_readable();
+    if (keeps_reserve && (store.get_size(kBallastKey).value_or(0) <= kBallastSize / 2 || has_space(store))) throw;
+  }
+  free_space(store, get_unix_time_ms());
+  try {
+    write();
+  } catch (const Error&) {
+    put_ballast(store);
+    throw;
+  }
+  put_ballast(store);
 }
 
 void remove_footers(GcRun& run) {

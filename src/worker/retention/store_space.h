@@ -13,6 +13,10 @@ bool put_ballast(Store& store);
 // `cutoff_time_ms`. So a wrong cutoff costs only time. Throws as the store does.
 GcReport free_space(Store& store, int64_t cutoff_time_ms);
 
+// Calls `write`. If it is unavailable while the store can be read, calls it again after free_space, and then stores the
+// ballast again. If `keeps_reserve`, it does so only on a full store, and leaves about half of the ballast to `gc`.
+void write_with_freed_space(Store& store, bool keeps_reserve, const std::function<void()>& write);
+
 // Removes the old objects of the cache of Parquet footers. Throws as the store does.
 void remove_footers(GcRun& run);
 
