@@ -163,6 +163,23 @@ def test_committed_job_waits_on_worker_whose_root_has_the_inode_number_of_the_co
     assert worker.wait_for_outcome(job_path)["state"] == "succeeded"
 
 
+@pytest.mark.xfail(strict=True, reason="A directory of a cloned disk has the inode number of the committer's")
+def test_committed_job_waits_on_worker_whose_disk_is_a_clone_of_that_of_the_committer(scenario, tmp_path):
+    scenario.kill_writer()
+    scenario.writer = start_namespace_worker(scenario, "mount -t tmpfs server_disk mount; mkdir -p mount/data/volume")
+    job_path = scenario.submit_and_stop("stop_after_link", "*/output/_SUCCESS", tmp_path / "mount/data/volume/output")
+    worker = start_namespace_worker(scenario, "mount -t tmpfs client_disk mount; mkdir mount/data")
+    assert worker.send_request("POST", job_path + "/cancel", {}).status == 503
+
+
+@pytest.mark.xfail(strict=True, reason="Only a machine that has the volume can tell its mount point from a directory")
+def test_job_does_not_write_into_mount_point_of_volume_that_no_asked_machine_has(scenario, tmp_path):
+    (mount_point := tmp_path / "unmounted").mkdir()
+    job_path = scenario.submit_job(output=mount_point / "output")
+    wait_for_missing_volume(scenario.writer, job_path)
+    assert not any(mount_point.iterdir())
+
+
 def test_job_moves_from_a_worker_whose_volume_is_read_only(scenario, tmp_path):
     scenario.kill_writer()
     scenario.writer = start_mounted_worker(scenario)

@@ -306,6 +306,13 @@ def test_no_credentials_start_a_store_in_empty_mount_point(create_cluster, job_p
     run_command(*run_arguments, mount_point)
 
 
+@pytest.mark.xfail(strict=True, reason="A private mount point equals a new directory of mktemp")
+def test_no_credentials_start_a_store_in_private_mount_point(job_path, tmp_path):
+    (mount_point := tmp_path / "mount").mkdir(mode=0o700)
+    options = ["--threads", 1, "--credentials", tmp_path / "credentials", "--store", mount_point]
+    run_command("run", job_path, *options, exit_code=2)
+
+
 def test_first_use_of_empty_cluster_directory_is_one_command(create_cluster):
     cluster = create_cluster("cluster")
     cluster.directory.mkdir(mode=0o755)

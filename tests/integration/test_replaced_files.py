@@ -134,3 +134,10 @@ def test_no_prefix_is_written_into_s3_table(tmp_path):
                 assert "inside a Delta or Iceberg" in response.document["error"]
             plain_job = create_job(input={"paths": [f"s3://{BUCKET}/plain"]})
             worker.run_job(plain_job, kind=kind, parameters=parameters | {"output": f"s3://{BUCKET}/delta_{kind}"})
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing tells these files from an earlier output")
+@pytest.mark.parametrize("text", ["x\n1\n2\n", '{"input": {"paths": ["data"]},}'], ids=["column", "invalid_job"])
+def test_unrecognizable_file_of_another_job_is_not_replaced(run_in_directory, tmp_path, text):
+    (tmp_path / "file").write_text(text)
+    run_in_directory("manifest export MANIFEST --output", tmp_path / "file", exit_code=2)
