@@ -277,7 +277,7 @@ def test_writes_only_its_files_to_s3_prefix_with_special_characters(s3_scenario)
     name = "a b+c%20é=&?"
     s3_scenario.writer.wait_for_result(s3_scenario.submit_job(output=f"{S3_OUTPUT}/{name}"))
     files = s3_scenario.proxy.file_system.get_file_info(pyarrow.fs.FileSelector(f"{BUCKET}/output/{name}"))
-    expected_names = ["_JOB", "_SUCCESS", "part-00000000.parquet", "part-00000001.parquet"]
+    expected_names = ["_JOB", "_SIGNATURE", "_SUCCESS", "part-00000000.parquet", "part-00000001.parquet"]
     assert sorted(file.base_name for file in files if file.size > 0) == expected_names
 
 

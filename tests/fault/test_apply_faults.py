@@ -10,7 +10,7 @@ from support.program import wait_until
 
 def read_output_files(directory):
     """Omits _JOB, which has the job's id, and hidden files, which Parquet readers skip."""
-    return {path.name: path.read_bytes() for path in directory.glob("[!.]*") if path.name != "_JOB"}
+    return {path.name: path.read_bytes() for path in directory.glob("[!.]*") if path.name not in ("_JOB", "_SIGNATURE")}
 
 
 @pytest.mark.parametrize("stop_fault", ["stop_before_link", "stop_after_link"])

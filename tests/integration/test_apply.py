@@ -31,7 +31,7 @@ def run_apply(cluster, policy_path, tmp_path):
 
 
 def read_files(directory):
-    return {path.name: path.read_bytes() for path in directory.iterdir() if path.name != "_JOB"}
+    return {path.name: path.read_bytes() for path in directory.iterdir() if path.name not in ("_JOB", "_SIGNATURE")}
 
 
 @pytest.mark.parametrize("seed", range(100, 124))

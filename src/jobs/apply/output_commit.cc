@@ -2,6 +2,7 @@
 
 #include "common/canonical_json.h"
 #include "common/job_id.h"
+#include "jobs/apply/output_summary.h"
 #include "model/json_field.h"
 #include "store/object_format.h"
 #include "store/store.h"
@@ -29,7 +30,11 @@ std::string describe_corruption(const std::string& key) {
                      key);
 }
 
-size_t get_part_count(const Bytes& summary) { return Json::parse(summary).at("file_count"); }
+size_t get_part_count(const Bytes& summary) {
+  const std::optional<OutputSummary> parsed = parse_output_summary(summary);
+  if (!parsed) throw_internal("cannot complete the output: its summary is malformed");
+  return parsed->part_count;
+}
 
 }  // namespace
 
@@ -85,6 +90,8 @@ void OutputCommit::commit_output(const OutputDirectory& output, const Bytes& sum
   // An earlier release may have completed the output, with other keys in its _SUCCESS.
   const bool is_legacy_output = !output.check_parts(get_part_count(summary)).legacy_request_digest.empty();
   const std::optional<Json> legacy_commit = is_legacy_output ? find_commit(output) : std::nullopt;
+  if (const auto signature = sign_output_summary(store_, identity_.job_id, identity_.record_checksum, summary))
+    output.write_signature(*signature);
   const Json stored =
       store_document(key_, legacy_commit.value_or(create_commit(output, output.get_identity(), summary)));
   if (stored.value("summary", "") != summary)
@@ -125,6 +132,8 @@ std::pair<std::string, std::optional<Json>> OutputCommit::find_document() const 
       if (!bytes) return {key, std::nullopt};
       Json document = parse_strict_json(*bytes, key);
       JsonField(document, key).check_format(kFormatVersion);
+      // Releases 0.5 and 0.6 took any _SUCCESS for a commit.
+      if (document.at("decision") == "commit" && !parse_output_summary(document.value("summary", ""))) continue;
       return {key, std::make_optional(std::move(document))};
     } catch (const Error& error) {
       // No outcome is safe without a decision that a later attempt or release can read.
@@ -151,6 +160,8 @@ std::optional<Json> OutputCommit::find_commit(const OutputDirectory& output) con
 
 std::optional<Json> OutputCommit::match_summary(const OutputDirectory& output, const OutputIdentity& identity,
                                                 const Bytes& summary) const {
+  const auto signature = sign_output_summary(store_, identity_.job_id, identity_.record_checksum, summary);
+  if ((signature && !output.has_signature(*signature)) || !parse_output_summary(summary)) return std::nullopt;
   if (identity.record_checksum != identity_.record_checksum &&
       !matches_legacy_output_(identity.legacy_request_digest, summary)) {
     return std::nullopt;
@@ -181,7 +192,10 @@ void OutputCommit::complete_commit(const Json& document) const {
     write_summary(output, summary);
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;
-    if (find_commit(output)) return;
+    const auto found = output.find_summary();
+    if (found && ((found->first == output.get_identity() && found->second == summary) ||
+                  match_summary(output, found->first, found->second)))
+      return;
     const std::string mount_point = document.at("mount_point");
     if (output.find_mount_point() == mount_point) {
       // If the committer exports the volume, `mount_point` is that of its own disk, as on a worker without the volume.

@@ -19,7 +19,7 @@ class Store;
 class OutputCommit {
  public:
   struct Decision {
-    std::optional<Bytes> summary;  // The content of _SUCCESS, if the job has committed.
+    std::optional<Bytes> summary;  // The content of _SUCCESS, if the job has committed. It is well-formed.
     nlohmann::json abort_reason;   // Otherwise that of the first call of abort_output.
   };
 
@@ -45,7 +45,7 @@ class OutputCommit {
   // follow the deletion of its output.
   [[nodiscard]] uint64_t claim_output(const OutputDirectory& output) const;
 
-  // Checks the parts, commits, and writes `summary` to _SUCCESS. Throws kRefused if the job has another decision.
+  // Checks the parts, signs `summary`, commits, and writes _SUCCESS. Throws kRefused if the job has another decision.
   void commit_output(const OutputDirectory& output, const Bytes& summary) const;
 
   // Aborts unless the job has a decision, and returns the decision. After a commit, it first writes _SUCCESS, or
@@ -63,7 +63,7 @@ class OutputCommit {
   [[nodiscard]] std::optional<nlohmann::json> recover_commit(const Volume& volume, bool requires_output) const;
   // Returns the commit that an existing _SUCCESS of this job implies.
   [[nodiscard]] std::optional<nlohmann::json> find_commit(const OutputDirectory& output) const;
-  // Returns the commit that `summary` implies if `identity` is that of this job.
+  // Returns the commit that `summary` implies if `identity` is that of this job, and a worker may have written it.
   [[nodiscard]] std::optional<nlohmann::json> match_summary(const OutputDirectory& output,
                                                             const OutputIdentity& identity, const Bytes& summary) const;
   void write_summary(const OutputDirectory& output, const Bytes& summary) const;

@@ -1,11 +1,13 @@
 #include "jobs/apply/output_directory.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
+#include <utility>
 #include <vector>
 
 #include "common/canonical_json.h"
@@ -24,6 +26,9 @@ namespace fs = std::filesystem;
 
 constexpr const char* kIdentityName = "_JOB";
 constexpr const char* kSuccessName = "_SUCCESS";
+constexpr const char* kSignatureName = "_SIGNATURE";
+constexpr uint64_t kMaxIdentitySize = 4096;
+constexpr uint64_t kMaxSummarySize = uint64_t{16} << 20;
 constexpr std::string_view kErrorPrefix = "cannot use the output ";
 constexpr int kIdentityFormat = 2;
 constexpr std::chrono::seconds kOperationTimeout{5};
@@ -231,6 +236,17 @@ OutputIdentity OutputDirectory::check_parts(size_t part_count) const {
   throw_refused("cannot complete {}: file {} is not from this job", quote_text(prefix_), quote_text(*names.begin()));
 }
 
+void OutputDirectory::write_signature(const Bytes& signature) const {
+  run_operation(kOperationTimeout,
+                [signature](const OutputDirectory& output) { output.write_file(kSignatureName, signature); });
+}
+
+bool OutputDirectory::has_signature(const Bytes& signature) const {
+  return run_operation(kSummaryLookupTimeout, [signature](const OutputDirectory& output) {
+    return output.read_object(kSignatureName, signature.size()) == signature;
+  });
+}
+
 void OutputDirectory::write_summary(const Bytes& summary, const std::function<void()>& check_commit) const {
   const std::string temporary_name = run_operation(kOperationTimeout, [summary](const OutputDirectory& output) {
     output.check_identity();
@@ -330,11 +346,11 @@ std::optional<std::pair<OutputIdentity, Bytes>> OutputDirectory::read_summary() 
       (!is_format_1(*stored) && stored->record_checksum != identity_.record_checksum)) {
     return std::nullopt;
   }
-  std::optional<Bytes> summary = read_object(kSuccessName);
+  std::optional<Bytes> summary = read_object(kSuccessName, kMaxSummarySize);
   if (!summary) {
     const std::set<std::string> names = list_names(fmt::format("{}{}-", kTemporaryFilePrefix, kSuccessName));
     for (const std::string& name : names) try_remove_object(name);
-    summary = read_object(kSuccessName);
+    summary = read_object(kSuccessName, kMaxSummarySize);
   }
   // Another job may have reused the directory between the reads.
   if (!summary || read_identity() != stored) return std::nullopt;
@@ -342,7 +358,7 @@ std::optional<std::pair<OutputIdentity, Bytes>> OutputDirectory::read_summary() 
 }
 
 std::optional<OutputIdentity> OutputDirectory::read_identity() const {
-  const std::optional<Bytes> bytes = read_object(kIdentityName);
+  const std::optional<Bytes> bytes = read_object(kIdentityName, kMaxIdentitySize);
   if (!bytes) return std::nullopt;
   try {
     return nlohmann::json::parse(*bytes).get<OutputIdentity>();
@@ -414,7 +430,8 @@ void OutputDirectory::check_volume() const {
 
 // A _JOB of format 1 does not fix the size of the parts, so a complete output could gain a part with repeated rows.
 void OutputDirectory::check_writable(const std::string& name) const {
-  if (is_format_1(check_identity()) && read_object(kSuccessName) && !read_object(name)) {
+  if (is_format_1(check_identity()) && read_object(kSuccessName, /*max_size=*/0) &&
+      !read_object(name, /*max_size=*/0)) {
     throw_refused("cannot write {}: the directory already has {}", quote_text(prefix_ + name), kSuccessName);
   }
 }
@@ -428,7 +445,8 @@ void OutputDirectory::write_file(const std::string& name, ByteView bytes) const 
 }
 
 void OutputDirectory::check_existing_file(const std::string& name, ByteView bytes) const {
-  const std::optional<Bytes> stored = read_object(name);
+  // Another release or library may have compressed the same rows less.
+  const std::optional<Bytes> stored = read_object(name, kMaxSummarySize + 4 * bytes.size());
   if (!stored || (*stored != bytes && !have_equal_rows(*stored, bytes))) {
     throw_refused("cannot write {}: it exists with other content", quote_text(prefix_ + name));
   }
@@ -498,9 +516,16 @@ std::set<std::string> OutputDirectory::list_names(const std::string& name_prefix
   return names;
 }
 
-std::optional<Bytes> OutputDirectory::read_object(const std::string& name) const {
-  if (is_s3()) return storage_.get_s3_client().get_object(parse_s3_uri(prefix_ + name));
-  const auto read_entry = [&] {
+std::optional<Bytes> OutputDirectory::read_object(const std::string& name, uint64_t max_size) const {
+  if (is_s3()) {
+    auto bytes = storage_.get_s3_client().get_object_prefix(parse_s3_uri(prefix_ + name), max_size + 1);
+    return bytes && bytes->size() > max_size ? Bytes() : std::move(bytes);
+  }
+  const auto read_entry = [&]() -> std::optional<Bytes> {
+    struct stat status{};
+    if (::fstatat(AT_FDCWD, get_file_path(name).c_str(), &status, storage_.scope ? AT_SYMLINK_NOFOLLOW : 0) == 0 &&
+        S_ISREG(status.st_mode) && std::cmp_greater(status.st_size, max_size))
+      return Bytes();
     return confined_directory_ != nullptr ? confined_directory_->read_entry(name) : read_file(prefix_ + name);
   };
   if (std::optional<Bytes> bytes = read_entry()) return bytes;

@@ -67,12 +67,16 @@ class OutputDirectory {
   // Returns the content of _JOB.
   OutputIdentity check_parts(size_t part_count) const;  // NOLINT(modernize-use-nodiscard)
 
+  // The file _SIGNATURE, which precedes _SUCCESS. See sign_output_summary.
+  void write_signature(const Bytes& signature) const;
+  [[nodiscard]] bool has_signature(const Bytes& signature) const;
+
   // Writes `summary` to the file _SUCCESS, durably. Only OutputCommit may call it. `check_commit` is called on this
   // thread once the temporary file exists, and may throw.
   void write_summary(const Bytes& summary, const std::function<void()>& check_commit) const;
 
-  // If a job with this job_id and either this record_checksum or a legacy_request_digest has written _SUCCESS, returns
-  // its identity and that file. Otherwise removes that job's temporary copies of _SUCCESS, so that a writer that has
+  // If _JOB has this job_id and either this record_checksum or a legacy_request_digest, and _SUCCESS exists, returns
+  // both, whoever wrote them. Otherwise removes that job's temporary copies of _SUCCESS, so that a writer that has
   // passed `check_commit` fails.
   [[nodiscard]] std::optional<std::pair<OutputIdentity, Bytes>> find_summary() const;
 
@@ -124,7 +128,8 @@ class OutputDirectory {
   [[nodiscard]] bool has_s3_object(const std::string& name) const;
   [[nodiscard]] bool is_s3() const;
   [[nodiscard]] std::set<std::string> list_names(const std::string& name_prefix = "") const;
-  [[nodiscard]] std::optional<Bytes> read_object(const std::string& name) const;
+  // Returns empty content for a file of over `max_size` bytes, which no job has written.
+  [[nodiscard]] std::optional<Bytes> read_object(const std::string& name, uint64_t max_size) const;
   void remove_object(const std::string& name) const;
   void try_remove_object(const std::string& name) const;
 

@@ -6,6 +6,7 @@
 #include "jobs/apply/apply_program.h"
 #include "jobs/apply/legacy_request.h"
 #include "jobs/apply/output_commit.h"
+#include "jobs/apply/output_summary.h"
 #include "jobs/memory/memory_demand.h"
 #include "step/program_traits.h"
 #include "store/store.h"
@@ -59,18 +60,32 @@ bool matches_legacy_output(Store& store, JobStore& job_store, const JobRecord& r
   if (inventory_digest) return matches_request(*inventory_digest);
   // The inventory's digest covers its reader version.
   if (job.input.reader_version > kReaderVersionOfRelease04) return false;
-  const auto document = nlohmann::json::parse(summary, nullptr, /*allow_exceptions=*/false);
-  const auto summary_digest = document.find("inventory");
-  if (summary_digest == document.end() || !summary_digest->is_string() || !matches_request(*summary_digest))
-    return false;
+  const std::optional<OutputSummary> parsed = parse_output_summary(summary);
+  if (!parsed || !matches_request(parsed->inventory_digest)) return false;
   std::vector<uint32_t> reader_versions = {job.input.reader_version};
   // Only a worker of the job's pool can tell a record of release 0.3.0, which implies reader version 2.
   if (job.input.reader_version == kReaderVersionOfRelease04 &&
       !complete_record->job_document.at("input").contains("reader_version"))
     reader_versions.push_back(kReaderVersionOfRelease03);
-  check_current_inventory(build_inventory, std::move(job_document), reader_versions, *summary_digest,
+  check_current_inventory(build_inventory, std::move(job_document), reader_versions, parsed->inventory_digest,
                           record.parameters.at("output"));
   return true;
+}
+
+// The submitter becomes an owner of the outcome's inventory, and may have written an unsigned `summary`. Returns ""
+// for a token's job unless the store confirms the digest.
+std::string select_inventory(Store& store, const JobRecord& record, const Bytes& summary) {
+  const std::optional<OutputSummary> parsed = parse_output_summary(summary);
+  std::string digest = parsed ? parsed->inventory_digest : "";
+  const nlohmann::json::json_pointer pointer("/input/inventory");
+  if (record.submitter.empty() || (record.job_document.contains(pointer) && record.job_document.at(pointer) == digest))
+    return digest;
+  try {
+    if (store.get_without_barrier(get_pin_key(record)) == digest) return digest;
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kUnavailable) throw;
+  }
+  return "";
 }
 
 }  // namespace
@@ -103,7 +118,7 @@ Outcome resolve_outcome(Store& store, const InputStorage& storage, JobStore& job
     return {.state = OutcomeState::kSucceeded,
             .result = std::move(output.result),
             .details = std::move(output.details),
-            .inventory_digest = nlohmann::json::parse(*decision.summary).at("inventory")};
+            .inventory_digest = select_inventory(store, record, *decision.summary)};
   }
   for (const OutcomeState state : {OutcomeState::kRefused, OutcomeState::kCancelled, OutcomeState::kFailed}) {
     if (decision.abort_reason.at("state") == get_state_name(state)) outcome.state = state;

@@ -7,9 +7,11 @@
 #include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "common/release.h"
+#include "jobs/apply/output_summary.h"
 #include "model/job.h"
 #include "model/json_memory.h"
 #include "model/manifest.h"
+#include "step/program_traits.h"
 #include "store/concurrent_calls.h"
 #include "store/content_object.h"
 #include "store/object_format.h"
@@ -208,6 +210,10 @@ bool JobStore::submit_job(const JobRecord& record, const std::function<void()>& 
                      [&] { put_owned_job(store_, record.get_owner(), {record.submission_time_ms, record.id}); },
                      [&] {
                        if (!record.release.empty()) is_blocked = block_earlier_releases(store_, record.id, checksum);
+                     },
+                     [&] {
+                       if (get_program_traits(record.kind).writes_output)
+                         put_output_secret(store_, record.id, checksum);
                      });
   });
   // Without the markers, earlier releases must not read the record. A large one's checksum depends on its version.
