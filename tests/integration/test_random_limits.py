@@ -43,19 +43,19 @@ def draw_parquet_job(generator, deployment):
     row_count, numbers = 50_000, np.random.default_rng(generator.getrandbits(32))
 
     def draw_texts(text_count):
-        texts = create_texts(np.arange(text_count), generator.choice([10, 2000, 16_000]))
+        texts = create_texts(np.arange(text_count), generator.choice([10, 8000, 16_000]))
         return pa.DictionaryArray.from_arrays(numbers.integers(0, text_count, row_count, "int32"), texts)
 
     columns = {"x": numbers.normal(size=row_count), "weight": numbers.integers(1, 20, row_count)}
     columns |= {name: numbers.integers(0, 2, row_count) for name in ("offer", "y")}
-    columns |= {"region": draw_texts(generator.choice([3, 100])), "campaign": draw_texts(generator.choice([2, 32]))}
+    columns |= {"region": draw_texts(generator.choice([3, 100])), "campaign": draw_texts(generator.choice([8, 64]))}
     members = {
         "features": ["x", "region"],
         "categorical": ["region"],
         "max_bins": generator.choice([2, 64]),
         "min_treatment_rows": 1,
         "treatment": {"column": "offer", "values": [0, 1], "strata": "campaign", "check_balance": False},
-        "tree": {"max_depth": generator.choice([2, 7]), "criterion": "euclidean", "min_leaf_rows": 10},
+        "tree": {"max_depth": generator.choice([5, 8]), "criterion": "euclidean", "min_leaf_rows": 10},
     }
     if generator.random() < 0.5:
         members["weight_column"] = "weight"
@@ -95,7 +95,7 @@ def test_random_job_stays_within_limits(tmp_path, seed):
     with Deployment(tmp_path) as deployment:
         job = draw_parquet_job(generator, deployment) if seed % 2 else draw_generated_job(generator)
         deployment.thread_count = generator.choice([1, 2, 4, 8])
-        memory_mib, disk_mib = generator.randint(96, 384), generator.choice([8, 32, 128])
+        memory_mib, disk_mib = generator.randint(80, 200), generator.choice([8, 32, 128])
         status = run_within_limits(deployment, job, memory_mib, disk_mib)
         if status["state"] != "succeeded":
             status = run_within_limits(deployment, job, parse_sufficient_limit(status["error"]), disk_mib)

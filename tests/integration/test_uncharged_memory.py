@@ -97,7 +97,7 @@ def test_column_names_of_empty_files_are_charged(deployment, tmp_path):
     assert_job_fits(deployment, 96, job)
 
 
-def write_checkpoint(log, actions):
+def write_checkpoint(log, actions, page_row_count):
     """Writes the checkpoint of the log's last version."""
     text_map = pa.map_(pa.string(), pa.string())
     add_fields = {"path": pa.string(), "partitionValues": text_map, "size": pa.int64(), "stats": pa.string()}
@@ -109,10 +109,11 @@ def write_checkpoint(log, actions):
         "protocol": pa.struct({"minReaderVersion": pa.int32(), "minWriterVersion": pa.int32()}),
     }
     path = log.get_commit_path(log.version).with_suffix(".checkpoint.parquet")
-    pq.write_table(pa.Table.from_pylist(actions, pa.schema(schema)), path, write_batch_size=16)
+    pq.write_table(pa.Table.from_pylist(actions, pa.schema(schema)), path, write_batch_size=page_row_count)
 
 
-def test_delta_checkpoint_is_charged(deployment, tmp_path):
+@pytest.mark.parametrize("page_row_count", [16, 1024])
+def test_delta_checkpoint_is_charged(deployment, tmp_path, page_row_count):
     names = [f"added_{index}" for index in range(1000)]
     log = DeltaLog(tmp_path / "table")
     actions = [{"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}}]
@@ -123,7 +124,7 @@ def test_delta_checkpoint_is_charged(deployment, tmp_path):
         action["add"]["stats"] = json.dumps({"numRecords": 10, "minValues": bounds, "maxValues": bounds})
         actions.append(action)
     log.commit_actions(*actions)
-    write_checkpoint(log, actions)
+    write_checkpoint(log, actions, page_row_count)
     assert_job_fits(deployment, 96, create_job(input={"paths": [str(log.directory)]}))
 
 
