@@ -118,6 +118,19 @@ def test_follows_link_only_if_its_target_is_within_prefixes(deployment, worker, 
     assert linked_user.run_job(create_path_job(root / "mount/data")) == expected
 
 
+@pytest.mark.parametrize("is_link", [False, True])
+def test_reads_commit_beside_named_file_unless_it_links_outside(deployment, worker, root, is_link):
+    (directory := root / f"named_{is_link}").mkdir()
+    pyarrow.parquet.write_table(ROWS, path := directory / "0.parquet")
+    commit_path = root / "outside.json" if is_link else directory / "_committed_1"
+    commit_path.write_text(json.dumps({"removed": [path.name]}))
+    if is_link:
+        (directory / "_committed_1").symlink_to(commit_path)
+    user = create_user(deployment, worker, "carol", "analyst", [path])
+    response = user.send_request("POST", "/v1/inventories", {"job": create_path_job(path)})
+    assert (response.status, b"run VACUUM" in response.body) == (403 if is_link else 400, not is_link)
+
+
 def test_reads_local_files_by_own_inventory_only(deployment, worker, user, root):
     job = create_path_job("local://team/data", expected_row_count=ROWS.num_rows)
     job["input"]["inventory"] = worker.request_document("/v1/inventories", {"job": job})["digest"]

@@ -85,6 +85,17 @@ std::vector<std::string> list_plain_markers(const MarkerProbe& probe) {
   return paths;
 }
 
+// A token's prefixes may name only the data files, and a refusal reveals no others. So the commit may also be in their
+// directory, but no link may lead elsewhere.
+std::optional<Bytes> read_commit(const InputStorage& storage, const std::string& uri) {
+  try {
+    return read_table_file(storage, uri);
+  } catch (const Error& error) {
+    if (error.get_cause() != ErrorCause::kForbidden) throw;
+  }
+  return read_table_file(confine_storage(storage, {uri.substr(0, uri.rfind('/') + 1)}), uri);
+}
+
 }  // namespace
 
 void check_named_file_markers(const InputStorage& storage, std::span<const NamedFile> files, uint32_t reader_version) {
@@ -107,10 +118,7 @@ void check_named_file_markers(const InputStorage& storage, std::span<const Named
     markers.check_ancestors(file.location, file.file->uri);
     if (!commit_uris.empty()) locations.insert(file.location);
   }
-  // A token's prefixes may name only the files, and a refusal reveals no others.
-  const InputStorage unconfined_storage = confine_storage(storage, {});
-  check_no_removed_files(commit_uris, locations,
-                         [&](const std::string& uri) { return read_table_file(unconfined_storage, uri); });
+  check_no_removed_files(commit_uris, locations, [&](const std::string& uri) { return read_commit(storage, uri); });
 }
 
 }  // namespace exactsplit
