@@ -9,7 +9,8 @@ was unfinished after 60 epochs.
 
 **Fix.** A stalled step is counted in [slices](../slices.md), whose sums outlast the epoch and enter the checkpoint.
 
-**The same mistake elsewhere.** A checkpoint omitted all finished tiles once their results exceeded a quarter of the credit, so frequent suspensions also stopped freezing at that point.
+**The same mistake elsewhere.** A checkpoint omitted all finished tiles once their results exceeded a quarter of the credit, so frequent suspensions would stop a step at that point.
+A review found that. Steps of freezing had results of about that size: up to 2.6 MB at 512 MiB.
 A suspension, or a root after two epochs without progress, now reserves the memory and stores them.
 
-**Tests.** `tests/fault/test_lost_progress.py`, `tests/simulation/slice_test.cc`, and `MutationTest.FindsRepeatedRowsWithoutRoundCheck`.
+**Tests.** `tests/fault/test_lost_progress.py`, `tests/simulation/slice_test.cc`, `CheckpointTest.KeepsLargeResultsAtASuspensionIfTheirCopiesAreReserved`, and `MutationTest.FindsRepeatedRowsWithoutRoundCheck`.

@@ -49,6 +49,22 @@ TEST(CheckpointTest, ContinuesOnANewClusterOfAnySize) {
   }
 }
 
+TEST(CheckpointTest, KeepsLargeResultsAtASuspensionIfTheirCopiesAreReserved) {
+  constexpr size_t kEntryBytes = 2 << 20;
+  SimulatedCluster cluster({.job = {.row_count = 1000, .step_count = 1, .max_tile_count = 1, .group_count = 1}});
+  ASSERT_TRUE(cluster.run_until_outcome(60));
+  ParticipantState state{.options = {.identity = cluster.workers[0]->identity}, .plan = cluster.get_latest_plan()};
+  const JobSaver saver(state);
+  EXPECT_TRUE(saver.create_suspension_checkpoints().tiles->is_stalled());
+  EXPECT_EQ(estimate_checkpoint_memory(*state.plan, *saver.create_suspension_checkpoints().tiles), 0);
+  state.history.add_own_result({}, 0, {.entries = {{0, Bytes(kEntryBytes, 'x')}}});
+  const std::shared_ptr<wire::TileCheckpoint> tiles = saver.create_suspension_checkpoints().tiles;
+  ASSERT_NE(tiles, nullptr);
+  EXPECT_FALSE(tiles->is_stalled());
+  EXPECT_EQ(decode_range_set(tiles->finished_tiles()), RangeSet({0, 1}));
+  EXPECT_GE(estimate_checkpoint_memory(*state.plan, *tiles), 3 * kEntryBytes);
+}
+
 TEST(CheckpointTest, ContinuesOnAClusterThatIsLargerThanTheFirst) {
   SimulatedCluster cluster(start_job(8)->options);
   for (size_t machine = 2; machine < 8; ++machine) cluster.crash_machine(machine, /*is_silent=*/false);

@@ -83,14 +83,10 @@ using RowGroupJoinTest = testing::TestWithParam<uint32_t>;
 INSTANTIATE_TEST_SUITE_P(Widths, RowGroupJoinTest, testing::Values(1, 4));
 
 TEST_P(RowGroupJoinTest, LosesLittleToARollingRestartWithinAStep) {
-  // Each epoch discards the running tasks. A row group's then take 0.1 s, about as long as at full size.
-  SimulationOptions options = create_options(12, 400, GetParam());
-  options.tile_seconds /= 2;
-  options.merge_seconds /= 2;
-  EXPECT_GE(check_rolling_restart(options), 11);
+  EXPECT_GE(check_rolling_restart(create_options(12, 400, GetParam())), 11);
 }
 
-// With tasks of full length, a worker must still leave the job before its process exits.
+// A worker must leave the job before its process exits.
 TEST_P(RowGroupJoinTest, LeavesWithinTheDrainTimeout) {
   constexpr Seconds kDrainTimeout = 12;
   for (const uint32_t tile_count : {200, 400}) {
