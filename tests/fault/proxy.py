@@ -22,6 +22,7 @@ LOOKUP_REPORT = 40
 NEXT_ROUND = 41
 HISTORY_CHECKSUM = 97
 RELEASE = 100
+ROUND = 120
 # Pseudo-fields of the frames in src/worker/exchange/exchange_header.cc.
 EXCHANGE_PREFIX = b"\0X"
 EXCHANGE_METHOD = 98
@@ -89,7 +90,7 @@ class Frame:
         return fields
 
     def get_body_field(self):
-        return max(self.parse_header().keys() - {HISTORY_CHECKSUM, RELEASE}, default=None)
+        return max(self.parse_header().keys() - {HISTORY_CHECKSUM, RELEASE, ROUND}, default=None)
 
     def get_epoch(self):
         return self.parse_header().get(EPOCH, 0)
