@@ -133,6 +133,8 @@ def test_repeated_searches_replace_incomplete_column_groups(wide_cluster):
         erase_table_entries(directory, is_lost)
     cluster.limit_room(1.15)
     reports = [cluster.run_job("train", reuse_histograms=False)[2] for _ in range(2)]
+    while reports[-1]["block_bytes_written"] > 0 and len(reports) < 5:  # A search does not wait long for a busy disk.
+        reports.append(cluster.run_job("train", reuse_histograms=False)[2])
     assert reports[0]["input_bytes_read"] > 0.15 * cluster.size_bytes
     cluster.limit_room(1.15)
     report = cluster.run_job("train")[2]

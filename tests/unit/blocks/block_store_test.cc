@@ -111,7 +111,11 @@ INSTANTIATE_TEST_SUITE_P(IoModes, BlockStoreTest, testing::Values(0, UINT64_MAX)
 
 TEST_P(BlockStoreTest, FindsBlocksAndTheirGroupsAfterRestart) {
   options_.disk_bytes *= 10'000;
-  EXPECT_EQ(restart_and_scan("s", 400), 0);
+  {
+    // A search would omit writes after waiting a second for a busy disk.
+    TestWorker worker(options_);
+    EXPECT_EQ(TestJob(worker, /*is_preparation=*/true).scan_blocks("s", 400), 0);
+  }
   EXPECT_EQ(restart_and_scan("s", 401), 400);
   EXPECT_EQ(TestWorker(options_).store.get_column_groups("s").count(), 51);
   for (const fs::path& path : list_files())
@@ -199,19 +203,19 @@ TEST_P(BlockStoreTest, ReplacesEarlierEdgesInPreparationOrSecondSearch) {
 }
 
 // Each segment has 10 blocks, of which the later jobs use 5.
-TEST_P(BlockStoreTest, ReplacesUnusedBlocksOfUsedSegmentsInSecondSearch) {
+TEST_P(BlockStoreTest, ReplacesUnusedBlocksOfUsedSegmentsInSecondJob) {
   constexpr size_t kCount = 5 * kCapacity;
   options_.disk_bytes = 2 * kCount * get_charged_size(kBlockBytes) + 40 * kSegmentOverheadBytes;
   TestWorker worker(options_);
   {
-    TestJob job(worker);
+    TestJob job(worker, /*is_preparation=*/true);
     for (size_t index = 0; index < 2 * kCount; ++index) {
       const BlockKey key = create_key("s", index / 2, index % 2 == 0 ? "kept" : "unused");
       job.blocks.insert_block(key, job.create_buffer(key));
     }
   }
   for (const size_t expected_count : {size_t{0}, size_t{0}, kCount / 2}) {
-    TestJob job(worker);
+    TestJob job(worker, /*is_preparation=*/true);  // It waits for a busy disk.
     EXPECT_EQ(job.scan_blocks("s", kCount, "kept"), kCount);
     EXPECT_NEAR(job.scan_blocks("s", kCount / 2, "new"), expected_count, 3);
   }
