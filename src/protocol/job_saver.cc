@@ -15,7 +15,7 @@ constexpr double kTileCheckpointIntervalPerAge = 0.02;
 // Encoding and storing a checkpoint copies it, while the step's tasks use their memory.
 constexpr uint64_t kCheckpointCopyCount = 3;
 // After this many epochs in a row without progress, a checkpoint is worth evicting cached data.
-constexpr uint32_t kMinStalledEpochCount = 2;
+constexpr uint32_t kLargeCheckpointStalledEpochCount = 2;
 
 // Larger entries need a reservation.
 uint64_t get_max_tile_checkpoint_bytes(const Plan& plan) {
@@ -89,7 +89,7 @@ void JobSaver::store_checkpoints_when_due() {
   checkpoint_time_ = state_.now;
   stored_row_count_ = saved_row_count;
   StoreCheckpoints action{history.get_decisions()};
-  const bool is_stalled = state_.plan->get_content().churn().stalled_epoch_count() >= kMinStalledEpochCount;
+  const bool is_stalled = state_.plan->get_content().churn().stalled_epoch_count() >= kLargeCheckpointStalledEpochCount;
   if (includes_tiles &&
       (is_stalled || count_bytes(history.get_entries()) <= get_max_tile_checkpoint_bytes(*state_.plan)))
     action.tiles = create_tile_checkpoint();

@@ -11,7 +11,7 @@ namespace {
 
 // The tiles of a step with at most this many may each read other rows, so a slice has all of them if they fit.
 constexpr size_t kSmallStepTileCount = 32;
-constexpr uint32_t kMinStalledEpochCount = 2;
+constexpr uint32_t kMinSmallStepStalledEpochCount = 2;
 // A larger step first tries streaming, and its members may be loading blocks, which they keep.
 constexpr uint32_t kMinLargeStepStalledEpochCount = 8;
 constexpr uint64_t kFirstSlicesPerShard = 32;
@@ -94,11 +94,11 @@ std::vector<RowRange> intersect_shards(std::span<const RowRange> shards, const R
 }
 
 // A suspension takes an epoch of its own.
-bool may_count_slices(const Plan& plan) { return plan.get_epoch() > kMinStalledEpochCount; }
+bool may_count_slices(const Plan& plan) { return plan.get_epoch() > kMinSmallStepStalledEpochCount; }
 
 bool is_step_stalled(const Plan& plan, const StepLayout& layout) {
   return plan.get_content().churn().stalled_epoch_count() >=
-         (layout.tiles.size() <= kSmallStepTileCount ? kMinStalledEpochCount : kMinLargeStepStalledEpochCount);
+         (layout.tiles.size() <= kSmallStepTileCount ? kMinSmallStepStalledEpochCount : kMinLargeStepStalledEpochCount);
 }
 
 uint64_t compute_first_slice_row_count(const Plan& plan) {
