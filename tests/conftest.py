@@ -1,4 +1,6 @@
-import shutil
+import os
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -20,11 +22,14 @@ def home_directory(tmp_path_factory):
 
 
 @pytest.fixture(autouse=True)
-def remove_blocks(tmp_path):
-    """Blocks outlive their workers, and those of all tests would take about 30 GB."""
+def remove_large_files(tmp_path):
+    """The input and the blocks of all tests would take about 70 GB. Logs stay."""
     yield
-    for directory in tmp_path.glob("*/exactsplit-blocks-*"):
-        shutil.rmtree(directory, ignore_errors=True)
+    for directory, _, names in os.walk(tmp_path):
+        for path in (Path(directory, name) for name in names if not name.endswith(".log")):
+            with suppress(OSError):
+                if path.lstat().st_size >= 2**17:
+                    path.unlink()
 
 
 @pytest.fixture(scope="session")
