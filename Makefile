@@ -94,8 +94,12 @@ lint-python: environment
 	ruff check
 	$(LIST_FILES) '*.py' ':!tests' | xargs mypy
 
-lint-cpp: generate
-	$(LIST_FILES) '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy --quiet -p $(BUILD_DIRECTORY)
+# The second command repeats the one check that ignores included files.
+lint-cpp:
+	$(MAKE) generate PRESET=lint
+	run-clang-tidy -quiet -hide-progress -j $(JOBS) -p build/lint '(?<!\.pb)\.cc$$' '/Unity/'
+	$(LIST_FILES) 'src/*.cc' | xargs grep -lE '^ *using [a-z_:]+::\w+;' | \
+	  xargs -P $(JOBS) -n 1 clang-tidy --quiet -p build/lint --checks='-*,misc-unused-using-decls'
 
 lint-layers: environment
 	python scripts/check_layers.py

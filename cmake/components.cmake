@@ -1,5 +1,6 @@
 option(EXACTSPLIT_BUILD_BENCHMARKS "Build the programs in bench/micro" ON)
 option(EXACTSPLIT_BUILD_FUZZERS "Link the programs in tests/fuzz" OFF)
+option(EXACTSPLIT_UNITY_BUILD "Compile the sources of each directory of src together" OFF)
 option(EXACTSPLIT_BUILD_ALL_SIMD_TARGETS "Also build the targets that repeat another's source code and vector width" ON)
 
 if(NOT EXACTSPLIT_BUILD_ALL_SIMD_TARGETS)
@@ -36,6 +37,23 @@ function(add_fuzzers)
   endforeach()
 endfunction()
 
+# With EXACTSPLIT_UNITY_BUILD, the sources of TARGET in one directory form one translation unit. A file that includes
+# itself for each SIMD target, or that has its own compile flags, stays apart.
+function(group_sources_by_directory target)
+  if(NOT EXACTSPLIT_UNITY_BUILD)
+    return()
+  endif()
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
+  foreach(source IN LISTS ARGN)
+    file(STRINGS ${source} simd_lines REGEX "hwy/foreach_target.h")
+    if(NOT simd_lines)
+      cmake_path(GET source PARENT_PATH directory)
+      cmake_path(GET directory FILENAME group)
+      set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
+    endif()
+  endforeach()
+endfunction()
+
 set(protocol_libraries exactsplit_proto)
 
 # Defines the library exactsplit_NAME from src/NAME, linked to the remaining arguments, the test
@@ -48,6 +66,7 @@ function(add_component name)
     return()
   endif()
   add_library(exactsplit_${name} STATIC ${sources})
+  group_sources_by_directory(exactsplit_${name} ${sources})
   target_include_directories(exactsplit_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(exactsplit_${name} PUBLIC ${ARGN})
 

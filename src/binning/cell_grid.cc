@@ -11,8 +11,7 @@
 namespace exactsplit {
 namespace {
 
-constexpr size_t kIntervalCount = BinLookupTable::kIntervalCount;
-constexpr int kKeyBits = 32;
+constexpr int kGridKeyBits = 32;
 // The number of table cells that is worth spending to separate two adjacent thresholds.
 constexpr float kCollisionCost = 128;
 // The same for halving the cell in which they still collide, so that fewer values need a second subgrid.
@@ -26,7 +25,7 @@ constexpr size_t kMaxSubgridCellsPerThreshold = 6;
 // The keys above the previous interval, up to thresholds[last_index].
 struct Interval {
   size_t last_index = 0;
-  std::array<float, kKeyBits> costs{};  // Cells plus collision costs, by log2 of the cell width.
+  std::array<float, kGridKeyBits> costs{};  // Cells plus collision costs, by log2 of the cell width.
   float least_cost = 0;
 
   [[nodiscard]] int find_best_shift() const { return std::ranges::min_element(costs) - costs.begin(); }
@@ -34,7 +33,7 @@ struct Interval {
 
 Interval compute_costs(Thresholds thresholds, uint32_t key_count, int max_shift) {
   // Two keys share a cell if the shift removes their highest differing bit.
-  std::array<uint32_t, kKeyBits + 1> new_collisions{};
+  std::array<uint32_t, kGridKeyBits + 1> new_collisions{};
   for (size_t index = 0; index + 1 < thresholds.size(); ++index) {
     ++new_collisions[std::bit_width(static_cast<uint32_t>(thresholds[index] ^ thresholds[index + 1]))];
   }
@@ -83,7 +82,7 @@ std::vector<Interval> create_initial_intervals(Thresholds thresholds, int max_sh
   return intervals;
 }
 
-// Merges the adjacent intervals whose merge costs least, until at most kIntervalCount remain.
+// Merges the adjacent intervals whose merge costs least, until at most BinLookupTable::kIntervalCount remain.
 std::vector<Interval> select_intervals(Thresholds thresholds, int max_shift) {
   std::vector<Interval> intervals = create_initial_intervals(thresholds, max_shift);
   const auto compute_merge_cost = [&](size_t index) {
@@ -93,7 +92,7 @@ std::vector<Interval> select_intervals(Thresholds thresholds, int max_shift) {
   };
   std::vector<float> merge_costs(intervals.size() - 1);
   for (size_t index = 0; index < merge_costs.size(); ++index) merge_costs[index] = compute_merge_cost(index);
-  while (intervals.size() > kIntervalCount) {
+  while (intervals.size() > BinLookupTable::kIntervalCount) {
     const size_t index = std::ranges::min_element(merge_costs) - merge_costs.begin();
     intervals[index] = merge_intervals(intervals[index], intervals[index + 1]);
     intervals.erase(intervals.begin() + index + 1);
@@ -117,7 +116,7 @@ CellGrid create_next_grid(std::span<const CellGrid> grids, Thresholds thresholds
 // Returns nothing if the thresholds are too uneven for intervals of equal width.
 std::optional<IntervalGrids> create_equal_width_grids(Thresholds thresholds, int max_shift) {
   CellGrid intervals{.first_key = thresholds.front(), .last_key = thresholds.back() + 1};
-  while (intervals.get_cell_count() > kIntervalCount) ++intervals.shift;
+  while (intervals.get_cell_count() > BinLookupTable::kIntervalCount) ++intervals.shift;
   std::vector<CellGrid> grids;
   float cost = 0;
   for (int32_t key = intervals.first_key; key <= intervals.last_key; key = grids.back().last_key + 1) {

@@ -19,7 +19,7 @@ namespace {
 
 constexpr ByteView kObjectFormat = "blocks 2\n";
 constexpr std::chrono::seconds kRequestTimeout{10};
-constexpr std::chrono::seconds kPrefetchLifetime{5};
+constexpr std::chrono::seconds kArchivePrefetchLifetime{5};
 constexpr int kMaxFailureCount = 3;
 // Of the cache, for each prefetched group of about 3 MiB.
 constexpr uint64_t kCacheBytesPerPrefetch = 96 * kMebibyte;
@@ -191,7 +191,7 @@ void BlockArchive::prefetch_group(const BlockKey& key) {
   if (imports_.contains(prefix) || std::ranges::count(prefetches_, prefix, &Download::prefix) != 0) return;
   if (prefetches_.size() >=
       std::clamp<uint64_t>(cache_.get_capacity_bytes() / kCacheBytesPerPrefetch, 1, kMaxPrefetchCount)) {
-    if (Clock::now() < prefetches_.front().start_time + kPrefetchLifetime) return;
+    if (Clock::now() < prefetches_.front().start_time + kArchivePrefetchLifetime) return;
     prefetches_.pop_front();
   }
   if (std::optional<Download> download = start_download(key)) prefetches_.push_back(std::move(*download));

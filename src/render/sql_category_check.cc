@@ -11,7 +11,7 @@ namespace exactsplit {
 namespace {
 
 // The rows that have a split's category are those of its left child whose cell is not missing.
-constexpr std::string_view kCheckFormat = R"((
+constexpr std::string_view kCategoryCheckFormat = R"((
   WITH leaves AS (
     SELECT {stratum} AS stratum, exactsplit_leaf AS id, count(*) AS row_count, {cell_counts} AS cell_counts
     FROM {rows} GROUP BY {leaf_keys}
@@ -71,7 +71,7 @@ std::string format_sql_category_check(const SqlDialect& dialect, const Policy& p
   const std::string cell_count =
       fmt::format(fmt::runtime(syntax.element_format), "a.cell_counts", "s.feature_index + 1");
   return fmt::format(
-      kCheckFormat, fmt::arg("stratum", stratum),
+      kCategoryCheckFormat, fmt::arg("stratum", stratum),
       fmt::arg("cell_counts", fmt::format(fmt::runtime(syntax.array_format), fmt::join(cell_counts, ", "))),
       fmt::arg("leaf_keys", syntax.has_group_by_all ? "ALL" : "1, 2"),
       fmt::arg("split_keys", syntax.has_group_by_all ? "ALL" : "1, 2, 3, 4, 5, 6, 7, 8"),

@@ -6,7 +6,7 @@ namespace exactsplit {
 namespace {
 
 // Follows check_distribution, compute_psi and compute_psi_noise_limit. The strata are weighted as in the rows.
-constexpr std::string_view kCheckFormat = R"((
+constexpr std::string_view kDriftCheckFormat = R"((
   WITH combinations AS (
     SELECT {cells}, count(*) AS row_count
     FROM {rows} GROUP BY {positions}
@@ -83,7 +83,7 @@ std::string SqlDriftCheck::format_check(std::string_view rows, std::string_view 
     description += fmt::format(" WHEN {} THEN {}", index, descriptions_[index]);
   }
   return fmt::format(
-      kCheckFormat, fmt::arg("cells", fmt::join(cells, ",\n      ")), fmt::arg("rows", rows),
+      kDriftCheckFormat, fmt::arg("cells", fmt::join(cells, ",\n      ")), fmt::arg("rows", rows),
       fmt::arg("positions", fmt::join(positions, ", ")), fmt::arg("number_type", syntax.number_type),
       fmt::arg("cell", fmt::format(fmt::runtime(syntax.element_format), "cell_indices", "distribution + 1")),
       fmt::arg("cell_array", fmt::format(fmt::runtime(syntax.array_format), fmt::join(names, ", "))),

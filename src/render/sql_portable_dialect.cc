@@ -19,7 +19,7 @@ constexpr std::string_view kNumberPattern = "[+-]?(([0-9]+[.]?[0-9]*|[.][0-9]+)(
 constexpr std::string_view kIsoDatePattern = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
 
 // NaN equals itself in these engines. Adding 0 replaces -0, which differs from 0 in a long IN list of Spark.
-constexpr std::string_view kNumberFormat = R"(CASE WHEN {value} IS NULL THEN NULL
+constexpr std::string_view kPortableNumberFormat = R"(CASE WHEN {value} IS NULL THEN NULL
       WHEN {is_float32} THEN nullif({float32}, {nan})
       WHEN {is_number} THEN nullif({float64}, {nan})
       WHEN {is_decimal} THEN nullif(CAST({raw_text} AS {type}), {nan})
@@ -138,8 +138,8 @@ std::string PortableSqlDialect::format_number_conversion(const Cell& cell, const
         fmt::format(" OR {} IN ({})", format_normalized_text(cell.text), format_texts(rules.non_numeric_missing_texts));
   }
   const std::string number = fmt::format(
-      kNumberFormat, fmt::arg("value", cell.value), fmt::arg("raw_text", cell.raw_text), fmt::arg("text", cell.text),
-      fmt::arg("type", syntax.number_type), fmt::arg("nan", format_number(NAN)),
+      kPortableNumberFormat, fmt::arg("value", cell.value), fmt::arg("raw_text", cell.raw_text),
+      fmt::arg("text", cell.text), fmt::arg("type", syntax.number_type), fmt::arg("nan", format_number(NAN)),
       fmt::arg("is_float32", format_type_test(cell, {SqlType::kFloat32})),
       fmt::arg("is_number", format_type_test(cell, {SqlType::kFloat64, SqlType::kInteger})),
       fmt::arg("is_decimal", format_type_test(cell, {SqlType::kDecimal})),

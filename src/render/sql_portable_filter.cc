@@ -17,7 +17,7 @@ namespace exactsplit {
 namespace {
 
 // The nanoseconds that mark a cell that is no date.
-constexpr std::string_view kInvalidTime = "1000000000000000000000000000000";
+constexpr std::string_view kInvalidTimeLiteral = "1000000000000000000000000000000";
 
 // The operands of a condition that are compared with one conversion of its column.
 struct OperandGroup {
@@ -100,9 +100,11 @@ PortableSqlDialect::FilterOperands PortableSqlDialect::build_text_operands(const
       const std::string value = columns.add_expression(
           condition.column + (accepts_texts ? " as time" : " as stored time"),
           format_if(cell.text + " != ''",
-                    fmt::format("coalesce(1000 * {}, {})", format_time(cell, accepts_texts), kInvalidTime), "NULL"));
-      return {
-          .value = value, .is_invalid = fmt::format("{} = {}", value, kInvalidTime), .operand = fmt::to_string(*time)};
+                    fmt::format("coalesce(1000 * {}, {})", format_time(cell, accepts_texts), kInvalidTimeLiteral),
+                    "NULL"));
+      return {.value = value,
+              .is_invalid = fmt::format("{} = {}", value, kInvalidTimeLiteral),
+              .operand = fmt::to_string(*time)};
     }
   } else if (compares_bytes(condition, rules, text)) {
     return {.value = columns.add_conversion(condition.column, ColumnKind::kCategorical),

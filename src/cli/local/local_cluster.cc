@@ -24,7 +24,7 @@ namespace {
 
 constexpr const char* kStateFileName = "cluster.json";
 constexpr uint64_t kStateFormat = 1;
-constexpr std::chrono::seconds kStopGracePeriod{10};
+constexpr std::chrono::seconds kClusterStopGracePeriod{10};
 // The holder may stop workers, and then start them twice.
 constexpr std::chrono::seconds kLockTimeout = 3 * kWorkerStartTimeout;
 
@@ -310,7 +310,7 @@ void LocalCluster::stop_workers(size_t first_index) const {
   const auto processes = workers_ | std::views::drop(first_index) | std::views::transform(&Worker::process);
   std::vector<ProcessIdentity> stopped_processes = find_unlisted_workers();
   stopped_processes.insert(stopped_processes.end(), processes.begin(), processes.end());
-  stop_processes(stopped_processes, kStopGracePeriod);
+  stop_processes(stopped_processes, kClusterStopGracePeriod);
 }
 
 bool LocalCluster::has_external_store() const { return !find_relative_path(arguments_.at("--store"), directory_); }

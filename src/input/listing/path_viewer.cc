@@ -25,7 +25,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kMaxAttemptCount = 3;
+constexpr int kMaxViewAttemptCount = 3;
 // A listing holds only the files' names, which take less than this part of their inventory's memory.
 constexpr uint64_t kMemoryDivisor = 8;
 
@@ -168,7 +168,7 @@ PathView view_plain_paths(const JobInput& input, std::string viewer, FileListMem
       view.listing = list_once(input, storage, memory);
     } catch (const fs::filesystem_error& error) {
       // A writer may have removed an entry after its directory was read.
-      if (error.code() != std::errc::no_such_file_or_directory || attempt == kMaxAttemptCount)
+      if (error.code() != std::errc::no_such_file_or_directory || attempt == kMaxViewAttemptCount)
         throw convert_viewer_error(error, view.origin.viewer);
       previous_listing.reset();
       continue;
@@ -176,7 +176,7 @@ PathView view_plain_paths(const JobInput& input, std::string viewer, FileListMem
     const std::optional<std::string> changed_directory =
         find_changed_entry([&](const auto& visit) { view.listing.directories.visit_entries(visit); });
     if (!changed_directory) return view;
-    if (attempt == kMaxAttemptCount) {
+    if (attempt == kMaxViewAttemptCount) {
       // A rewrite also looks like added files, but it changes the files of the previous attempt.
       const std::optional<std::string> changed_path =
           previous_listing ? find_changed_entry([&](const auto& visit) { previous_listing->visit_files(visit); })
@@ -185,7 +185,7 @@ PathView view_plain_paths(const JobInput& input, std::string viewer, FileListMem
       throw_refused(
           "cannot list the input: it changed during each of {} attempts, last at {}; run the job when the writer has "
           "finished",
-          kMaxAttemptCount, quote_text(*changed_path));
+          kMaxViewAttemptCount, quote_text(*changed_path));
     }
     previous_listing = std::move(view.listing);
   }

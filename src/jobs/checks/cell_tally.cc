@@ -11,7 +11,7 @@ namespace exactsplit {
 namespace {
 
 // These bound the memory of one table to about 2 MiB.
-constexpr size_t kMaxCounterCount = size_t{1} << 17;
+constexpr size_t kMaxCellCounterCount = size_t{1} << 17;
 constexpr size_t kMaxEntryCount = size_t{1} << 14;
 // A flush visits every counter, so a table with room for fewer texts is slower than none.
 constexpr size_t kMinTextEntryCount = 64;
@@ -59,7 +59,7 @@ CellTally::CellTally(TallyConsumer& consumer, Options options)
     : consumer_(consumer),
       options_(options),
       code_width_(options.has_weights ? kWeightCounterCount : 1),
-      max_entry_count_(std::min(kMaxEntryCount, kMaxCounterCount / (code_width_ * (options.code_count + 1)))),
+      max_entry_count_(std::min(kMaxEntryCount, kMaxCellCounterCount / (code_width_ * (options.code_count + 1)))),
       number_bits_({kAbsentNumberBits}),
       number_counts_{code_width_ * (options.code_count + 1), code_width_},
       text_counts_{code_width_ * (options.code_count + 1), code_width_} {

@@ -19,7 +19,7 @@ namespace exactsplit {
 namespace {
 
 constexpr size_t kMinBinCount = 4;
-constexpr size_t kMaxCounterCount = size_t{1} << 18;
+constexpr size_t kMaxWeightCounterCount = size_t{1} << 18;
 
 // Adds each row whose code is not `skipped_code`.
 void add_weights(std::span<const CellKey> keys, const uint16_t* codes, size_t skipped_code,
@@ -99,7 +99,7 @@ class WeightCheckStep final : public Step {
  private:
   [[nodiscard]] CellKeyHistogram create_histogram() const {
     return {counter_count_,
-            std::clamp(kMaxCounterCount / counter_count_, kMinBinCount, CellKeyHistogram::kMaxBinCount)};
+            std::clamp(kMaxWeightCounterCount / counter_count_, kMinBinCount, CellKeyHistogram::kMaxBinCount)};
   }
 
   [[nodiscard]] CellKeyHistogram sum_partials(std::span<const ByteView> partials) const {

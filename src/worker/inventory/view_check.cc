@@ -12,7 +12,7 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::chrono::milliseconds kMaxListingAge{1000};
+constexpr std::chrono::milliseconds kMaxViewAge{1000};
 
 void check_comparison(const ViewComparison& comparison, const WorkerIdentity& worker, const ListingOrigin& origin) {
   if (comparison.conflict.empty()) return;
@@ -37,7 +37,7 @@ std::vector<WorkerIdentity> check_peer_views(const InspectionPool& pool, const P
   // A listing of the workers that is more recent than the view suffices. The viewer may have another clock.
   const auto view_age = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now() -
                                                                       view.origin.time.convert_to_time_point());
-  std::vector<WorkerIdentity> pending_peers = pool.list_peers(std::clamp(view_age, {}, kMaxListingAge));
+  std::vector<WorkerIdentity> pending_peers = pool.list_peers(std::clamp(view_age, {}, kMaxViewAge));
   std::mutex mutex;
   // A peer that shares all directories needs no list of their files.
   for (const bool is_outline : {true, false}) {
