@@ -70,6 +70,9 @@ class TextComparison {
         return convert_result(condition_.accepts_order(*order));
     }
     if (rules_.type.kind == TypeKind::kText) return byte_match;
+    if (is_ordering && reader_rules::kNumberNotations.applies_to(reader_version) &&
+        order_check_.has_other_notation(text))
+      return TextMatch::kMisleadingOrder;
     if (is_ordering) return order_check_.is_misleading(text) ? TextMatch::kMisleadingOrder : byte_match;
     const std::string& operand = condition_.text;
     if (text == operand) return byte_match;

@@ -11,6 +11,10 @@ namespace {
 
 bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
+bool is_letter(char character) {
+  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z');
+}
+
 // Replaces each run of digits with one zero.
 std::string mask_integers(std::string text) {
   std::ranges::replace_if(text, is_digit, '0');
@@ -38,7 +42,12 @@ std::optional<std::partial_ordering> compare_intervals(std::string_view first, s
 TextOrderCheck::TextOrderCheck(std::string operand)
     : operand_(std::move(operand)),
       operand_pattern_(mask_integers(operand_)),
-      is_formatted_number_(std::ranges::any_of(operand_, is_digit) && suggest_number_format({&operand_, 1})) {}
+      is_formatted_number_(std::ranges::any_of(operand_, is_digit) && suggest_number_format({&operand_, 1})),
+      resembles_number_(std::ranges::find_if(operand_, is_digit) < std::ranges::find_if(operand_, is_letter)) {}
+
+bool TextOrderCheck::has_other_notation(const std::string& cell) const {
+  return resembles_number_ && parse_number(cell);
+}
 
 bool TextOrderCheck::is_misleading(const std::string& cell) const {
   if (is_formatted_number_) return !cell.empty();

@@ -122,6 +122,8 @@ inline constexpr ReaderRule kRecordedCommitTimes{6};
 inline constexpr ReaderRule kTableFileChecks{6};
 // A filter's string such as "-inf" is a number.
 inline constexpr ReaderRule kInfiniteOperands{6};
+// A number cannot be ordered against a filter's string that may be a number in another notation, such as "10k".
+inline constexpr ReaderRule kNumberNotations{6};
 // A key that a partition directory supplies is copied as spelled.
 inline constexpr ReaderRule kKeySpellings{6};
 // A data file whose name begins with ".", or with "_" and has no extension, is refused instead of skipped.

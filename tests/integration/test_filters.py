@@ -162,6 +162,15 @@ def test_refuses_ordering_of_numbers_in_text(cluster, tmp_path, notation):
     assert json.loads(cluster.compute_policy(write_job(tmp_path, job)))["row_count"] == 2000
 
 
+@pytest.mark.parametrize("operand", ["1_000", "1k", "-1 M"])
+def test_refuses_ordering_of_numbers_by_other_notation(cluster, tmp_path, operand):
+    job = create_filtered_job(("amount", ">", operand))
+    table = create_table(ROW_COUNT, amount=[5, 700, 1500] * 2000)
+    assert "give the filter a JSON number" in cluster.read_refusal(write_job(tmp_path, job, [table]))
+    job["input"]["reader_version"] = 5
+    assert json.loads(cluster.compute_policy(write_job(tmp_path, job)))["row_count"] >= 4000
+
+
 @pytest.mark.parametrize("codes", [("G03", "G09", "G12"), ("A10", "B2", "C1"), ("E11.65", "E11.9", "E12.1")])
 def test_orders_codes_as_bytes(cluster, tmp_path, codes):
     job = create_filtered_job(("code", ">=", codes[1]))
