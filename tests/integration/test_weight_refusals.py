@@ -196,6 +196,25 @@ def test_partitions_by_treatment_do_not_change_the_calibration_test(cluster, tmp
         assert "calibration" not in output
 
 
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_removed_file_that_lacks_a_column_does_not_disable_its_check(cluster, tmp_path, is_partitioned):
+    """The propensities are the means of both weeks. A counted file lacks `note`."""
+    weeks = (RISKS > 0.5).astype(int)
+    policy_path = train_policy(
+        cluster, tmp_path / "file", FILTERED_JOB, create_rows_of_three_treatments((0.4, 0.4, 0.2))
+    )
+    rows = create_rows_of_three_treatments(np.array([[0.65, 0.15, 0.2], [0.15, 0.65, 0.2]])[weeks])
+    rows = rows.assign(week=weeks, note="a", p=np.where(rows.offer == "call", 0.2, 0.4))
+    for offer, absent_names in {"call": ["week"], "mail": ["note"], "none": []}.items():
+        directory = tmp_path / "data" / (f"offer={offer}" if is_partitioned else offer)
+        directory.mkdir(parents=True)
+        table = rows[rows.offer == offer].drop(columns=absent_names + ["offer"] * is_partitioned)
+        table.to_parquet(directory / "0.parquet", index=False)
+    arguments = ["evaluate", policy_path, tmp_path / "data", *cluster.arguments]
+    assert 'column "week"' in run_command(*arguments, exit_code=2).stderr
+    assert read_json(*arguments, "--exclude=week")["unchecked_columns"] == ["note"]
+
+
 @pytest.mark.xfail(strict=True, reason="these removed rows are ignored, as if they were deleted from the files")
 @pytest.mark.parametrize("has_propensities", [False, True], ids=["no propensity", "beside rows outside the trial"])
 def test_true_propensities_pass_if_a_filter_removes_uncounted_rows_of_a_segment(cluster, tmp_path, has_propensities):

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <ranges>
+#include <utility>
 
 #include "common/canonical_json.h"
 #include "input/dataset.h"
 #include "jobs/checks/byte_check_step.h"
+#include "jobs/checks/column_coverage.h"
 #include "jobs/checks/disjoint_filters.h"
 #include "jobs/checks/outcome_filter.h"
 #include "jobs/checks/weight_check_step.h"
@@ -110,7 +112,41 @@ std::unique_ptr<Step> EvaluationBalance::create_stratum_step(SpellingVariants sp
   });
 }
 
+bool EvaluationBalance::may_lack_uncounted_columns() const {
+  return !context_.job->settings.filter.empty() &&
+         reader_rules::kUncountedAbsentColumns.applies_to(context_.dataset->get_reader_version());
+}
+
+std::vector<std::string> EvaluationBalance::list_partial_columns() const {
+  const size_t file_count = context_.dataset->list_file_rows().size();
+  std::vector<std::string> names;
+  for (const auto& [name, column] : schema_) {
+    if (column.file_count < file_count) names.push_back(name);
+  }
+  return names;
+}
+
 void EvaluationBalance::apply_schema_decision(const ResultEntries& decision, std::span<const Policy* const> policies) {
+  schema_ = read_schema_decision(decision);
+  if (!may_lack_uncounted_columns() || list_partial_columns().empty()) select_columns(policies);
+}
+
+std::unique_ptr<Step> EvaluationBalance::create_coverage_step(ProgressRange progress) const {
+  return schema_.empty() ? nullptr : create_column_coverage_step(context_, list_partial_columns(), progress);
+}
+
+void EvaluationBalance::apply_coverage_decision(const ResultEntries& decision,
+                                                std::span<const Policy* const> policies) {
+  const Counters counters = CounterStep::read_decision(decision);
+  const std::vector<std::string> names = list_partial_columns();
+  const size_t file_count = context_.dataset->list_file_rows().size();
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (counters.at(index) == 0) schema_.at(names[index]).file_count = file_count;
+  }
+  select_columns(policies);
+}
+
+void EvaluationBalance::select_columns(std::span<const Policy* const> policies) {
   check_outcome_filter(context_.job->settings, scan_.totals, kEvaluationOption);
   std::set<std::string> required_names;
   std::set<std::string> other_names;
@@ -142,13 +178,11 @@ void EvaluationBalance::apply_schema_decision(const ResultEntries& decision, std
         kEvaluationOption);
   }
 
-  const InputSchema schema = read_schema_decision(decision);
+  const InputSchema schema = std::exchange(schema_, {});
   const size_t file_count = context_.dataset->list_file_rows().size();
   const TreatmentSettings& treatment = policy_.settings.treatment;
   // Training accepts the same files.
-  const bool may_lack_features =
-      !context_.job->settings.filter.empty() &&
-      reader_rules::kUncountedAbsentColumns.applies_to(context_.dataset->get_reader_version());
+  const bool may_lack_features = may_lack_uncounted_columns();
   std::set<std::string> visited_names;
   // A treatment that works always depends on the label. The names in a CSV header are trimmed.
   std::set<std::string, std::less<>> role_names = {std::string(trim_text(treatment.column.value()))};

@@ -40,10 +40,12 @@ class EvaluationBalance {
   // Takes the result of that step, or the class counts if there are no strata.
   void set_totals(Counters totals) { scan_.totals = std::move(totals); }
 
-  // Selects the columns that all files have. Omits treatment.after_columns and "excluded_columns", unless they are
-  // features or scores, and throws kRefused if the job's filter uses one, or a label or outcome. `policies` are all
-  // whose value is estimated.
+  // These select the columns that all files with a counted row have. The coverage step is needed only if some file
+  // lacks one. They omit treatment.after_columns and "excluded_columns", unless they are features or scores, and throw
+  // kRefused if the job's filter uses one, or a label or outcome. `policies` are all whose value is estimated.
   void apply_schema_decision(const ResultEntries& decision, std::span<const Policy* const> policies);
+  [[nodiscard]] std::unique_ptr<Step> create_coverage_step(ProgressRange progress) const;
+  void apply_coverage_decision(const ResultEntries& decision, std::span<const Policy* const> policies);
 
   // Counts the rows that the filter of `policy`, the newest one, selects from the input, unless evaluated rows may pass
   // it. They are taken for its training rows, also if their number has changed.
@@ -74,12 +76,18 @@ class EvaluationBalance {
   [[nodiscard]] nlohmann::json describe_columns() const;
 
  private:
+  [[nodiscard]] bool may_lack_uncounted_columns() const;
+  // Returns the columns of schema_ that some file does not have exactly once.
+  [[nodiscard]] std::vector<std::string> list_partial_columns() const;
+  void select_columns(std::span<const Policy* const> policies);
+
   // Does nothing while the byte step is still to run.
   void check_findings(bool has_checked_bytes);
 
   const JobContext& context_;
   const Policy& policy_;
   BalanceOptions options_;
+  InputSchema schema_;  // Until the columns are selected.
   ColumnScan scan_;
   std::set<std::string> excluded_columns_;
   std::set<std::string> unchecked_columns_;

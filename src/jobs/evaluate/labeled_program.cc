@@ -50,6 +50,8 @@ void LabeledProgram::add_balance_stages(SpellingVariants spelling_variants,
             [=](const ResultEntries& decision) { balance->set_totals(CounterStep::read_decision(decision)); });
   add_stage([this] { return create_schema_step(context_); },
             [=](const ResultEntries& decision) { balance->apply_schema_decision(decision, policies); });
+  add_stage([=] { return balance->create_coverage_step({kValidationProgress, kValidationProgress}); },
+            [=](const ResultEntries& decision) { balance->apply_coverage_decision(decision, policies); });
   add_stage(
       [=] { return balance->create_training_count_step(*policies.back(), {kValidationProgress, kValidationProgress}); },
       std::bind_front(&EvaluationBalance::apply_training_count_decision, balance));
