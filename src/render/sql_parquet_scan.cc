@@ -99,9 +99,14 @@ constexpr std::array<std::string_view, 4> kLegacyCalendarTests = {
     "key = 'org.apache.spark.legacyINT96' OR key = 'org.apache.spark.version' AND value < '3.1.0'"};
 constexpr std::array<std::string_view, 4> kTemporalSuffixes = {"", " date", " timestamp", " timestamp"};
 
+constexpr std::string_view kGlobFormat = R"(
+      SELECT file FROM glob([
+        {patterns}
+      ]) WHERE regexp_matches(file, {regex}))";
+
 // A listing may select or refuse a hidden file, so only writers' markers, checksums and summaries may be added.
 constexpr std::string_view kAddedFileProblemFormat = R"((
-    SELECT concat('file ', file, ' was added after the export') AS problem FROM glob([{patterns}])
+    SELECT concat('file ', file, ' was added after the export') AS problem FROM ({globs})
     WHERE NOT regexp_matches(file, '/(_SUCCESS|_(common_)?metadata|\.DS_Store|\._[^/]*|\.[^/]*\.crc)$')
       AND encode(file) NOT IN (SELECT encode(unnest([
         {paths}
@@ -226,8 +231,12 @@ SqlInput create_parquet_input(const ParquetScanPlan& plan) {
     add_calendar_problem(layout, patterns, problems);
   }
   if (!plan.watched_patterns.empty()) {
-    problems.push_back(fmt::format(kAddedFileProblemFormat,
-                                   fmt::arg("patterns", format_lines(plan.watched_patterns, format_sql_text)),
+    std::vector<std::string> globs;
+    for (const auto& [regex, patterns] : plan.watched_patterns) {
+      globs.push_back(fmt::format(kGlobFormat, fmt::arg("patterns", format_lines(patterns, format_sql_text)),
+                                  fmt::arg("regex", format_sql_text(regex))));
+    }
+    problems.push_back(fmt::format(kAddedFileProblemFormat, fmt::arg("globs", fmt::join(globs, " UNION ALL")),
                                    fmt::arg("paths", format_lines(plan.known_paths, format_sql_text))));
   }
   if (!plan.empty_paths.empty()) {

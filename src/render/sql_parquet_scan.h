@@ -59,8 +59,9 @@ struct ParquetScanPlan {
   std::map<ScanLayout, std::vector<ScannedFile>> scans;
   std::vector<std::string> empty_paths;  // Files without rows.
   uint64_t empty_size_bytes = 0;
-  // Patterns of DuckDB's glob that match any file which could join the input, and the paths that may match them.
-  std::vector<std::string> watched_patterns;
+  // Patterns of DuckDB's glob, by a regular expression that a part of each watched match has. They cover any entry that
+  // could join the input or mark it. `known_paths` are the entries that may be watched.
+  std::map<std::string, std::set<std::string>> watched_patterns;
   std::set<std::string> known_paths;
 };
 

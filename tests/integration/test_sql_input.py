@@ -257,6 +257,10 @@ def test_query_fails_for_added_file(batch, pattern, name):
         ("", "_late.parquet"),
         ("", "_started_1"),
         ("", "_temporary/"),
+        ("*", "p=2/"),
+        ("part-[]1-2].parquet", "part-].parquet"),
+        ("part-[!]].parquet", "part-2.parquet"),
+        ("p*-?.parquet", "p(+-).parquet"),
     ],
 )
 def test_query_fails_for_added_name_that_changes_listing(batch, pattern, name):
@@ -279,7 +283,27 @@ def test_query_ignores_added_file_outside_range_of_pattern(batch):
     assert query_leaves(query) == [2]
 
 
-@pytest.mark.xfail(strict=True, raises=duckdb.Error, reason="the query watches * instead of ? and a negated range")
+@pytest.mark.parametrize("pattern", ["t/p=*", "t/p=1", "t/*/*.parquet", "*/p=?/0.parquet", "t/p=1/0.parquet"])
+@pytest.mark.parametrize(
+    "marker",
+    ["t/_temporary/", "t/.spark-staging-1/", "t/p=1/_started_1", "_delta_log/0.json", "metadata/v1.metadata.json"],
+)
+def test_query_fails_for_marker_beside_or_above_path(batch, pattern, marker):
+    batch.write_file("t/p=1/0.parquet", {"x": [1]})
+    query = batch.export_query(path=batch.data_directory / pattern)
+    for name in ("../_temporary", "../.cache", "t/_SUCCESS"):
+        (batch.data_directory / name).touch()
+    assert query_leaves(query) == [2]
+    path = batch.data_directory / marker
+    path.parent.mkdir(exist_ok=True)
+    if marker.endswith("/"):
+        path.mkdir()
+    else:
+        path.touch()
+    with pytest.raises(duckdb.Error, match="was added after the export"):
+        query_leaves(query)
+
+
 @pytest.mark.parametrize("pattern", ["part-?.parquet", "part-[!5].parquet"])
 def test_query_ignores_added_file_that_is_longer_than_pattern(batch, pattern):
     batch.write_file("part-1.parquet", {"x": [1]})

@@ -229,7 +229,6 @@ Inventory build_parquet_inventory(const JobInput& input, TaskRunner& task_runner
 
 ParquetScanPlan plan_parquet_scan(const Policy& policy, const Job& job) {
   ParquetScanPlan plan;
-  // A file that is added between this and the inventory makes the query fail.
   for (const std::string& path : job.input.paths) {
     if (is_uri(path))
       throw_refused("cannot export SQL for --input {}: expected a file-system path; {}", quote_text(path),
@@ -238,8 +237,9 @@ ParquetScanPlan plan_parquet_scan(const Policy& policy, const Job& job) {
       throw_refused("cannot export SQL for --input {}: it is a table, whose files are not its rows; {}",
                     quote_text(path), kTableRemedy);
     }
-    watch_input_path(path, plan);
   }
+  // A file that is added between this and the inventory makes the query fail.
+  watch_input_paths(job.input.paths, plan);
   IoTaskRunner task_runner;
   const auto inventory = std::make_shared<const Inventory>(build_parquet_inventory(job.input, task_runner));
   for (const InputFile& file : inventory->files) {
