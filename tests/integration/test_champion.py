@@ -145,6 +145,24 @@ def test_compacted_directory_shows_no_improvement_but_new_file_does(cluster, pol
         run_command("diff", policies[0], policy_path, tmp_path / name, "--require-improvement", *cluster.arguments)
 
 
+def test_redrawn_holdout_flag_shows_no_improvement(cluster, policies, tmp_path):
+    rows = create_rows(3).assign(holdout=np.arange(ROW_COUNT) % 2)
+    policy_path = train_policy(
+        cluster, tmp_path, rows, input={"filter": [{"column": "holdout", "op": "==", "value": 0}]}
+    )
+    (path,) = (tmp_path / "data").iterdir()
+    arguments = [policies[0], policy_path, path.parent, "--filter=holdout == 1"]
+    command = ["diff", *arguments, "--require-improvement", *cluster.arguments]
+    create_rows(4).assign(holdout=rows.holdout).to_parquet(path.with_name("added.parquet"), index=False)
+    assert read_json(*command)["training_overlap"] == "disjoint_filters"
+
+    rows.assign(holdout=np.arange(ROW_COUNT) // 2 % 2).to_parquet(path, index=False)
+    check_replaced_files_show_no_improvement(cluster, arguments)
+    assert "--stable-holdout" in run_command(*command, exit_code=2).stderr
+    rows.to_parquet(path, index=False)
+    assert read_json(*command, "--stable-holdout")["is_improvement"]
+
+
 def test_interval_admits_any_outcome_of_untested_treatment(cluster, policies, tmp_path):
     data = write_rows(tmp_path, create_rows(2).query("offer != 'b'"))
     result = read_json("diff", *policies, data, "--value", *cluster.arguments)
