@@ -253,6 +253,26 @@ def test_files_of_expired_snapshots_are_not_read_together(cluster, tmp_path):
     assert "no retained snapshot" in cluster.read_refusal(write_job(tmp_path, create_job(input={"paths": paths})))
 
 
+@pytest.mark.parametrize("has_expired_snapshots", [False, True])
+def test_file_of_another_worker_is_refused_if_an_expired_snapshot_may_have_had_it(tmp_path, has_expired_snapshots):
+    writer = create_writer(tmp_path, ROWS)
+    writer.compact_files()
+    if has_expired_snapshots:
+        writer.table.maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
+    shutil.copytree(writer.uri, tmp_path / "worker0/table")
+    (tmp_path / "worker1/table").mkdir(parents=True)
+    pyarrow.parquet.write_table(ROWS[:100], tmp_path / "worker1/table/other.parquet")
+    paths = [f"local://table/data/{Path(file.file_path).name}" for file in writer.list_data_files()]
+    job = create_job(input={"paths": [*paths, "local://table/other.parquet"], "expected_row_count": len(ROWS) + 100})
+    with Deployment(tmp_path) as deployment:
+        workers = [deployment.start_worker("--data-directory", tmp_path / f"worker{index}") for index in range(2)]
+        response = workers[0].send_request("POST", "/v1/inventories", {"job": job})
+    if has_expired_snapshots:
+        assert "earlier ones have expired" in response.document["error"]
+    else:
+        assert response.status in (200, 201), response.body
+
+
 def test_list_of_files_does_not_lose_a_default(read_refusal, tmp_path):
     writer = create_writer(tmp_path, ROWS)
     writer.table.update_schema().add_column("term", LongType(), default_value=36).commit()

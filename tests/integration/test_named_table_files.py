@@ -2,11 +2,13 @@
 
 import json
 import os
+import shutil
 
 import pyarrow.fs
 import pyarrow.parquet
 import pytest
 from delta_logs import TYPE_NAMES, DeltaLog, create_metadata, create_protocol
+from deltalake import DeltaTable, write_deltalake
 from deployment import Deployment
 from s3_servers import ACCESS_KEY, BUCKET, run_minio
 from support.jobs import create_job, create_table
@@ -68,6 +70,25 @@ def test_files_on_two_workers_must_be_in_one_snapshot(tmp_path, history, is_plai
         assert response.status in (200, 201), response.body
     else:
         assert "no retained snapshot has more than 1" in response.document["error"]
+
+
+def test_file_that_a_cleaned_log_may_have_replaced_is_refused(tmp_path):
+    table_path = tmp_path / "worker1/table"
+    write_deltalake(table_path, create_table(seed=0))
+    (old_path,) = table_path.glob("*.parquet")
+    shutil.copytree(table_path, tmp_path / "worker0/table")
+    write_deltalake(table_path, create_table(seed=1), mode="overwrite")
+    old_path.unlink()
+    (new_path,) = table_path.glob("*.parquet")
+    DeltaTable(table_path).create_checkpoint()
+    for path in table_path.glob("_delta_log/*.json"):
+        path.unlink()
+    paths = [f"local://table/{path.name}" for path in (old_path, new_path)]
+    job = create_job(input={"paths": paths, "expected_row_count": 2400})
+    with Deployment(tmp_path) as deployment:
+        workers = [deployment.start_worker("--data-directory", tmp_path / f"worker{index}") for index in range(2)]
+        response = workers[0].send_request("POST", "/v1/inventories", {"job": job})
+    assert "earlier ones have expired" in response.document["error"]
 
 
 def test_delta_files_are_refused_once_their_table_changes_their_rows(pin_files, tmp_path):

@@ -65,7 +65,7 @@ std::set<std::string> list_path_identities(const InputStorage& storage, const st
 
 // A removed file and its replacement have the same rows. Both may remain after their snapshots have expired.
 // Other workers may hold files of `path_identities`. Those count only if this table's history names them, because each
-// worker may have a table of its own at `root`.
+// worker may have a table of its own at `root`. Only a complete history shows that a file was never this table's.
 void check_coexistence(const InputStorage& storage, const std::string& root, const TableSnapshot& snapshot,
                        const std::vector<const NamedFile*>& files, const std::set<std::string>& path_identities,
                        FileListMemory& memory) {
@@ -89,13 +89,23 @@ void check_coexistence(const InputStorage& storage, const std::string& root, con
     if (const std::optional<size_t> index = find_index(file.uri)) live_indices.insert(*index);
   }
   if (listed.count == 1 || live_indices.size() == listed.count) return;
+  const bool is_delta = snapshot.description.format == TableFormat::kDelta;
+  const uint64_t version = snapshot.description.snapshot.version.value_or(0);
   const size_t count =
-      snapshot.description.format == TableFormat::kDelta
-          ? count_coexisting_delta_files(storage, root, snapshot.description.snapshot.version.value_or(0),
-                                         std::move(live_indices), listed, memory)
-          : count_coexisting_iceberg_files(storage, root, listed, memory);
+      is_delta ? count_coexisting_delta_files(storage, root, version, std::move(live_indices), listed, memory)
+               : count_coexisting_iceberg_files(storage, root, listed, memory);
   const size_t file_count = held_count + std::ranges::count(is_in_history | std::views::drop(held_count), true,
                                                             [](const auto& flag) { return flag.load(); });
+  if (file_count < listed.count && (is_delta ? has_expired_delta_commits(storage, root, version)
+                                             : has_expired_iceberg_snapshots(storage, root, memory))) {
+    throw_refused(
+        "cannot read {} files of the table {} by themselves: no retained snapshot of this worker's copy has {} of "
+        "them, and its "
+        "earlier ones have expired, so they may repeat rows; set input.paths to the table on shared storage, or move "
+        "the files "
+        "out of its directory",
+        listed.count, quote_text(root), listed.count - file_count);
+  }
   if (file_count == 1 || count >= file_count) return;
   throw_refused(
       "cannot read {} files of the table {} by themselves: no retained snapshot has more than {} of them, so they may "

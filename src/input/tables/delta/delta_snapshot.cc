@@ -194,4 +194,9 @@ size_t count_coexisting_delta_files(const InputStorage& storage, const std::stri
   return max_count;
 }
 
+// A clean-up deletes the oldest commits first, and commit 0 removes no file.
+bool has_expired_delta_commits(const InputStorage& storage, const std::string& uri, uint64_t version) {
+  return version > 0 && !open_table_file(storage, get_commit_uri(uri, 1));
+}
+
 }  // namespace exactsplit

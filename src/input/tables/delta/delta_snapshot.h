@@ -19,4 +19,7 @@ TableSnapshot resolve_delta_snapshot(const InputStorage& storage, const std::str
 size_t count_coexisting_delta_files(const InputStorage& storage, const std::string& uri, uint64_t version,
                                     std::set<size_t> live_indices, const ListedFiles& listed, FileListMemory& memory);
 
+// Returns whether the log, whose latest version is `version`, may no longer name a file that the table has removed.
+bool has_expired_delta_commits(const InputStorage& storage, const std::string& uri, uint64_t version);
+
 }  // namespace exactsplit

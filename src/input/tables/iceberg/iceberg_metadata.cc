@@ -307,4 +307,17 @@ std::vector<int64_t> IcebergMetadata::list_snapshot_ids() const {
   });
 }
 
+bool IcebergMetadata::has_expired_snapshots() const {
+  const std::vector<int64_t> id_list = list_snapshot_ids();
+  const std::set<int64_t> ids(id_list.begin(), id_list.end());
+  return run_with_table_errors(uri_, {}, [&] {
+    for (const json& snapshot : list_elements(*document_, "snapshots")) {
+      // Some writers erase the id of an expired parent.
+      const std::optional<int64_t> parent_id = find_integer(snapshot, "parent-snapshot-id");
+      if (parent_id ? !ids.contains(*parent_id) : find_integer(snapshot, "sequence-number") > 1) return true;
+    }
+    return false;
+  });
+}
+
 }  // namespace exactsplit

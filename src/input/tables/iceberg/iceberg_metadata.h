@@ -53,6 +53,8 @@ class IcebergMetadata {
                                         uint32_t reader_version = kLatestReaderVersion) const;
   // Returns the ids of the retained snapshots, usually in the order of their commits.
   [[nodiscard]] std::vector<int64_t> list_snapshot_ids() const;
+  // Returns whether a retained snapshot had a predecessor that is not retained.
+  [[nodiscard]] bool has_expired_snapshots() const;
 
  private:
   std::string uri_;

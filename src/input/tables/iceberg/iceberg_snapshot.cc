@@ -128,4 +128,8 @@ size_t count_coexisting_iceberg_files(const InputStorage& storage, const std::st
   return max_count;
 }
 
+bool has_expired_iceberg_snapshots(const InputStorage& storage, const std::string& uri, FileListMemory& memory) {
+  return read_iceberg_metadata(storage, uri, {.accepts_newest_metadata = true}, memory).has_expired_snapshots();
+}
+
 }  // namespace exactsplit

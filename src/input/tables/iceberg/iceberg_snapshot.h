@@ -18,4 +18,7 @@ TableSnapshot resolve_iceberg_snapshot(const InputStorage& storage, const std::s
 size_t count_coexisting_iceberg_files(const InputStorage& storage, const std::string& uri, const ListedFiles& listed,
                                       FileListMemory& memory);
 
+// Returns whether the newest metadata file may no longer name a file that the table has removed.
+bool has_expired_iceberg_snapshots(const InputStorage& storage, const std::string& uri, FileListMemory& memory);
+
 }  // namespace exactsplit
