@@ -132,11 +132,19 @@ def compute_allocation(
     limits = settings["constraints"]["limits"]
     maximums = [Fraction(limit[key]) for limit in limits for key in MAXIMUM_KEYS if key in limit]
     knapsack = Knapsack([[numbers for numbers, _ in leaf_options] for leaf_options in options], maximums)
-    prices, starts = knapsack.solve_relaxation()
-    assignment = knapsack.select_assignment(starts) if starts else None
+    has_exact_search = strata[0].search.format_version >= 3
+    limit_indices = knapsack.list_reachable_limits() if has_exact_search else list(range(len(maximums)))
+    columns = [0, *(index + 1 for index in limit_indices)]
+    searched = Knapsack(
+        [[option[columns] for option in leaf] for leaf in knapsack.leaves], [maximums[index] for index in limit_indices]
+    )
+    searched_prices, starts = searched.solve_relaxation()
+    prices = np.full(len(maximums) + 1, Fraction(0))
+    prices[columns] = searched_prices
+    assignment = searched.select_assignment(starts) if starts else None
     is_optimal = False
-    if starts and strata[0].search.format_version >= 3:
-        exact_search = ExactSearch(knapsack, prices, assignment)
+    if starts and has_exact_search:
+        exact_search = ExactSearch(searched, searched_prices, assignment)
         is_optimal, assignment = exact_search.prove_optimum(), exact_search.best
     if assignment is None:
         raise InputError("the constraints are infeasible")

@@ -19,6 +19,11 @@ class Knapsack:
         options = (options[index] for options, index in zip(self.leaves, assignment, strict=True))
         return sum(options, -np.array([Fraction(0), *self.maximums]))
 
+    def list_reachable_limits(self) -> list[int]:
+        """Return the indices of the limits that some assignment exceeds, or else the first."""
+        max_excesses = sum((np.array(leaf).max(0) for leaf in self.leaves), -np.array([Fraction(0), *self.maximums]))
+        return [index for index, excess in enumerate(max_excesses[1:]) if excess > 0] or [0]
+
     def solve_relaxation(self) -> tuple[np.ndarray, list[Assignment]]:
         """Return the prices and the assignments of the basis, of which an infeasible problem has none."""
         size = len(self.maximums) + 1

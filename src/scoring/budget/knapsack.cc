@@ -211,9 +211,34 @@ class LocalSearch {
   mpz_class violation_;
 };
 
-}  // namespace
+// Returns the limits that some assignment exceeds, or else the first.
+std::vector<size_t> list_reachable_limits(const KnapsackProblem& problem) {
+  std::vector<size_t> limits;
+  for (size_t limit = 0; limit < problem.maximums.size(); ++limit) {
+    const auto get_usage = [limit](const KnapsackOption& option) -> const Rational& { return option[limit + 1]; };
+    Rational max_usage = 0;
+    for (const auto& options : problem.leaves)
+      max_usage += get_usage(*std::ranges::max_element(options, {}, get_usage));
+    if (max_usage > problem.maximums[limit]) limits.push_back(limit);
+  }
+  if (limits.empty() && !problem.maximums.empty()) limits.push_back(0);
+  return limits;
+}
 
-KnapsackSolution solve_knapsack(const KnapsackProblem& problem, bool searches_optimum) {
+KnapsackProblem select_limits(const KnapsackProblem& problem, std::span<const size_t> limits) {
+  KnapsackProblem result;
+  for (const size_t limit : limits) result.maximums.push_back(problem.maximums[limit]);
+  for (const auto& options : problem.leaves) {
+    std::vector<KnapsackOption>& selected_options = result.leaves.emplace_back();
+    for (const KnapsackOption& option : options) {
+      KnapsackOption& selected_option = selected_options.emplace_back(1, option[0]);
+      for (const size_t limit : limits) selected_option.push_back(option[limit + 1]);
+    }
+  }
+  return result;
+}
+
+KnapsackSolution solve_all_limits(const KnapsackProblem& problem, bool searches_optimum) {
   const IntegerProblem scaled(problem);
   const Relaxation relaxation(scaled);
   const RationalRow prices = relaxation.compute_prices();
@@ -232,6 +257,20 @@ KnapsackSolution solve_knapsack(const KnapsackProblem& problem, bool searches_op
   if (searches_optimum && search_optimum(scaled, convert_prices_to_weights(prices), solution.assignment) &&
       solution.assignment)
     solution.bound = Rational(scaled.sum_options(*solution.assignment)[0]) / scaled.scales[0];
+  return solution;
+}
+
+}  // namespace
+
+// The size of the search depends on the number of limits, so one that cannot bind must not count.
+KnapsackSolution solve_knapsack(const KnapsackProblem& problem, bool searches_optimum) {
+  if (!searches_optimum) return solve_all_limits(problem, searches_optimum);
+  const std::vector<size_t> limits = list_reachable_limits(problem);
+  if (limits.size() == problem.maximums.size()) return solve_all_limits(problem, searches_optimum);
+  KnapsackSolution solution = solve_all_limits(select_limits(problem, limits), searches_optimum);
+  RationalRow prices(problem.maximums.size());
+  for (size_t index = 0; index < limits.size(); ++index) prices[limits[index]] = solution.prices[index];
+  solution.prices = std::move(prices);
   return solution;
 }
 

@@ -127,6 +127,21 @@ TEST(KnapsackTest, ProvesTheOptimumOfOneLimitOn64LeavesWithAllOptions) {
   }
 }
 
+TEST(KnapsackTest, IgnoresLimitThatNoAssignmentExceeds) {
+  const KnapsackProblem problem = create_proportional_problem(0, 8, 682, 4e9, 1);
+  KnapsackProblem slack_problem = problem;
+  slack_problem.maximums.insert(slack_problem.maximums.begin(), problem.leaves.size());
+  for (std::vector<KnapsackOption>& options : slack_problem.leaves) {
+    for (size_t index = 0; index < options.size(); ++index)
+      options[index].insert(options[index].begin() + 1, index % 2);
+  }
+  const KnapsackSolution expected = solve_knapsack(problem, /*searches_optimum=*/true);
+  const KnapsackSolution solution = solve_knapsack(slack_problem, /*searches_optimum=*/true);
+  EXPECT_EQ(solution.assignment, expected.assignment);
+  EXPECT_EQ(solution.bound, expected.bound);
+  EXPECT_EQ(solution.prices, (std::vector<Rational>{0, expected.prices[0]}));
+}
+
 TEST(KnapsackTest, ProvesTheOptimumOfOneLimitIfValueIsProportionalToUsage) {
   for (const auto& [leaf_count, selection_count, row_count] : {std::tuple{8, 682, 4e9}, {64, 85, 4e9}, {64, 1, 1e6}}) {
     for (uint64_t seed = 0; seed < 2; ++seed) {
