@@ -55,6 +55,14 @@ def test_complete_files_are_read(cluster, tmp_path, files):
     assert count_rows(cluster, write_files(tmp_path, files)) == 200
 
 
+@pytest.mark.parametrize("extension", [".txt", ""])
+def test_empty_file_is_refused_if_it_has_the_extension_of_a_csv_part(cluster, tmp_path, extension):
+    files = {f"part0{extension}": format_rows(0), "_SUCCESS": b"", "done.dat": b""}
+    assert count_rows(cluster, write_files(tmp_path, files)) == 100
+    assert "it has 0 bytes" in cluster.read_refusal(write_files(tmp_path, {f"part1{extension}": b""}))
+    assert count_rows(cluster, write_files(tmp_path, {}, expected_row_count=100)) == 100
+
+
 @pytest.mark.xfail(strict=True, reason="The file equals a complete one with fewer rows")
 def test_file_that_is_cut_at_a_line_end_is_refused(cluster, tmp_path):
     content = format_rows(100)

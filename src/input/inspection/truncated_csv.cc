@@ -1,6 +1,8 @@
 #include "input/inspection/truncated_csv.h"
 
 #include <algorithm>
+#include <filesystem>
+#include <set>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
@@ -23,8 +25,14 @@ void check_no_truncated_csv(std::span<const InputFile> files, const JobInput& in
   if (!reader_rules::kTruncatedCsv.applies_to(input.reader_version) || input.expected_row_count || input.is_replay ||
       std::ranges::all_of(files, [](const InputFile& file) { return file.row_count == 0; }))
     return;
+  const auto get_extension = [](const InputFile& file) { return std::filesystem::path(file.uri).extension(); };
+  std::set<std::filesystem::path> csv_extensions;
   for (const InputFile& file : files) {
-    if (file.size_bytes != 0 || file.row_count != 0 || !has_data_extension(file.uri)) continue;
+    if (file.csv && file.row_count > 0) csv_extensions.insert(get_extension(file));
+  }
+  for (const InputFile& file : files) {
+    if (file.size_bytes != 0 || file.row_count != 0) continue;
+    if (!has_data_extension(file.uri) && !csv_extensions.contains(get_extension(file))) continue;
     throw_invalid_input(
         "cannot read file {}: it has 0 bytes, not even a header, as after an interrupted write or copy; restore the "
         "file, remove it, or set input.expected_row_count",
