@@ -4,7 +4,6 @@ import json
 import shutil
 from pathlib import Path
 
-import pytest
 from deployment import Deployment, replace_input
 from support.program import start_command
 
@@ -33,7 +32,6 @@ def test_verify_on_idle_worker_succeeds_or_names_sufficient_limit(tmp_path):
         assert process.returncode == 0 or (process.returncode == 2 and "--memory-limit" in error), error
 
 
-@pytest.mark.xfail(strict=True, reason="the rerun omits input.expected_row_count, which allowed the empty directory")
 def test_verify_accepts_moved_input_with_empty_partition(tmp_path):
     with Deployment(tmp_path) as deployment:
         job = replace_input(deployment.generate_job("--files", 2), expected_row_count=6000)

@@ -151,17 +151,20 @@ nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory&
 }
 
 // Too few rows under local:// may mean that a worker is down, so there a row count other than `row_counts` is a refusal
-// and not a difference. Leaves the one that matched in `job`.
+// and not a difference. Elsewhere they are stated only after a refusal, such as that of an empty directory, which the
+// original job may have avoided so. Leaves the one that matched in `job`.
 nlohmann::json request_rerun_inventory(ClusterClient& client, nlohmann::json& job, std::set<uint64_t> row_counts) {
   const bool is_local = std::ranges::any_of(parse_job(job).input.paths, is_local_uri);
+  std::string refusal;
   while (true) {
-    if (is_local) job["input"]["expected_row_count"] = row_counts.extract(row_counts.begin()).value();
+    if (is_local || !refusal.empty())
+      job["input"]["expected_row_count"] = row_counts.extract(row_counts.begin()).value();
     try {
       return request_inventory(client, job);
     } catch (const Error& error) {
       if (error.get_kind() != ErrorKind::kRefused) throw;
-      if (is_local && !row_counts.empty()) continue;
-      throw_refused("{}\n--input replaces the files that the bundle lists", error.what());
+      if (is_local || refusal.empty()) refusal = error.what();
+      if (row_counts.empty()) throw_refused("{}\n--input replaces the files that the bundle lists", refusal);
     }
   }
 }
