@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from deployment import Deployment, replace_input
+from deployment import Deployment, parse_sufficient_limit, replace_input
 from support.program import start_command
 
 
@@ -26,10 +26,15 @@ def test_verify_on_idle_worker_succeeds_or_names_sufficient_limit(tmp_path):
         deployment.callback(shutil.rmtree, directory)
         deployment.memory_limit = "256MiB"
         worker = deployment.start_worker()
-        options = [export_bundle(deployment, worker, job), "--cluster", worker.address, "--timeout", "15s"]
+        bundle_path = export_bundle(deployment, worker, job)
+        options = [bundle_path, "--cluster", worker.address, "--timeout", "15s"]
         process = start_command("verify", *options, env=deployment.environment)
         _, error = process.communicate()
         assert process.returncode == 0 or (process.returncode == 2 and "--memory-limit" in error), error
+        if process.returncode == 2:
+            worker.stop_process()
+            with deployment.start_checked_worker(parse_sufficient_limit(error)) as worker:
+                deployment.read_output("verify", bundle_path, "--cluster", worker.address)
 
 
 def test_verify_accepts_moved_input_with_empty_partition(tmp_path):
