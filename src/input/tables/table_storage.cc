@@ -25,7 +25,7 @@ namespace {
 
 constexpr int64_t kStreamBufferBytes = int64_t{1} << 20;
 constexpr uint64_t kBatchBytes = uint64_t{512} << 10;
-constexpr uint64_t kMaxBatchRows = 4096;
+constexpr uint64_t kMaxRecordBatchRows = 4096;
 
 // Keeps the first Error of libparquet's calls of this file's classes, whose kind a Status would lose.
 class ErrorRecorder {
@@ -141,7 +141,7 @@ std::vector<int> select_leaves(const parquet::SchemaDescriptor& schema, std::spa
 }
 
 struct ReadShape {
-  uint64_t batch_rows = kMaxBatchRows;
+  uint64_t batch_rows = kMaxRecordBatchRows;
   uint64_t max_bytes = 0;  // If each column chunk is one page.
 };
 
