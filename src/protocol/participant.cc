@@ -311,13 +311,25 @@ void Participant::handle_epoch_message(ReceivedMessage received) {
       received.message.mutable_steal_request()->set_max_task_count(0);
     }
     sequencer_->handle_message(std::move(received));
-  } else if (message.epoch() == state_.get_epoch() && state_.plan->find_slot(received.sender.incarnation)) {
+  } else if (message.epoch() == state_.get_epoch() && message.plan_digest() != 0 &&
+             state_.plan->find_slot(received.sender.incarnation)) {
     // The store has lost the first plan of this epoch, and accepted a second one.
     monitor_->record_failure(fmt::format("{} has another plan of this epoch", received.sender.api_address));
-  } else if (message.has_heartbeat() && message.epoch() < state_.get_epoch() &&
-             (message.heartbeat().needs_plan() || state_.now - state_.plan_time > state_.get_timeouts().failure / 2)) {
-    state_.announce_plan(received.sender);  // The sender was evicted, or the plan did not reach it.
+  } else if (message.has_heartbeat() && message.epoch() < state_.get_epoch()) {
+    answer_late_heartbeat(received);
   }
+}
+
+// The sender was evicted, or the plan did not reach it. If all of its peers sent the plan, parsing the copies would
+// overload its machine. So they send only their epoch, and it asks one of them in each heartbeat interval.
+void Participant::answer_late_heartbeat(const ReceivedMessage& received) {
+  if (received.message.heartbeat().needs_plan()) return state_.announce_plan(received.sender);
+  const bool is_answer = received.message.plan_digest() == 0;
+  if (is_answer || state_.now - state_.plan_time <= state_.get_timeouts().failure / 2) return;
+  wire::Message reply;
+  reply.set_epoch(state_.get_epoch());
+  reply.mutable_heartbeat();
+  state_.actions.emplace_back(SendMessage{received.sender, std::move(reply)});
 }
 
 // Shows that this worker is alive, and gets the plan if a member above it in the decision tree has failed.

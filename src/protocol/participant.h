@@ -103,6 +103,7 @@ class Participant {
   void record_false_suspicion(Incarnation sender, const wire::Heartbeat& heartbeat);
   void handle_epoch_message(ReceivedMessage received);
   void answer_early_heartbeat(const WorkerIdentity& sender);
+  void answer_late_heartbeat(const ReceivedMessage& received);
   void handle_poll_reply(Incarnation sender, const wire::PollReply& reply);
   void send_heartbeats();
   void observe_reducer();

@@ -9,6 +9,7 @@ set(malloc_tunables GLIBC_TUNABLES=glibc.malloc.tcache_count=65535:glibc.malloc.
 add_executable(simulation_test checkpoint_test.cc churn_test.cc grid_test.cc guessed_job_test.cc liveness_test.cc membership_test.cc
   random_faults_test.cc recovery_test.cc reduction_test.cc slice_test.cc straggler_test.cc)
 target_link_libraries(simulation_test PRIVATE exactsplit_simulator)
+target_sources(simulation_test PRIVATE overload_test.cc)
 
 # Divides the simulation tests that match FILTER among SHARD_COUNT tests, named NAME_<index % 8>_<index / 8>.
 function(add_simulation_shards name shard_count filter)

@@ -47,6 +47,9 @@ struct SimulationOptions {
   uint32_t thread_count = 1;            // That the protocol assumes. Tasks run one after the other.
   std::vector<SimulatedDisk> disks;     // By machine, from an earlier job. May be shorter than machine_count.
   std::vector<RangeSet> readable_rows;  // By machine. Unless it is empty, it replaces replica_count.
+  size_t workers_per_host = 1;          // Adjacent machines have the same host in their addresses.
+  uint32_t host_core_count = 0;
+  bool requests_worker_count = true;
 };
 
 struct NetworkConditions {

@@ -5,9 +5,18 @@
 #include "common/hash.h"
 
 namespace exactsplit {
+namespace {
+
+WorkerIdentity create_identity(const SimulationOptions& options, size_t machine, Incarnation incarnation) {
+  const size_t host = machine / options.workers_per_host;
+  const size_t port = 1 + 2 * (machine % options.workers_per_host);
+  return {incarnation, fmt::format("m{:04}:{}", host, port), fmt::format("m{:04}:{}", host, port + 1)};
+}
+
+}  // namespace
 
 SimulatedWorker::SimulatedWorker(SimulatedCluster& cluster, size_t machine, Incarnation incarnation)
-    : identity{incarnation, fmt::format("m{:04}:1", machine), fmt::format("m{:04}:2", machine)},
+    : identity(create_identity(cluster.options, machine, incarnation)),
       cluster_(cluster),
       machine_(machine),
       tick_time_(cluster.now),
@@ -172,7 +181,12 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                                  statistics.set_is_filling_cache(is_filling_cache);
                                  return statistics;
                                },
-                           .get_speed = [this] { return speed_meter_.get_speed(cluster_.now); },
+                           .get_speed =
+                               [this] {
+                                 wire::Speed speed = speed_meter_.get_speed(cluster_.now);
+                                 speed.set_core_count(cluster_.options.host_core_count);
+                                 return speed;
+                               },
                            .get_queue_status =
                                [this] {
                                  wire::QueueStatus status;
@@ -443,6 +457,7 @@ void SimulatedWorker::perform_action(const LoadStoreSnapshot& action) {
       snapshot->job.set_column_count(1);
       snapshot->job.set_requested_worker_count(cluster.options.member_count != 0 ? cluster.options.member_count
                                                                                  : cluster.options.machine_count);
+      if (!cluster.options.requests_worker_count) snapshot->job.clear_requested_worker_count();
       cluster.options.job.summarize_columns(snapshot->job);
       snapshot->job.set_keeps_blocks(cluster.options.stored_block_cost < 1);
       snapshot->job.set_moves_blocks(cluster.options.moves_blocks);

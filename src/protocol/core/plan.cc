@@ -39,15 +39,23 @@ Plan::Plan(Bytes bytes)
       content_(parse_plan(bytes_)),
       digest_(compute_checksum(bytes_)),
       topology_(build_topology(content_)),
-      row_groups_(content_, topology_) {
+      row_groups_(content_, topology_),
+      members_per_core_(content_.slots_size(), 1) {
   std::unordered_map<std::string_view, size_t> host_counts;
   for (const Slot slot : topology_.get_members()) {
     const std::string_view address = get_member(slot).api_address();
     if (!slots_.emplace(get_member(slot).incarnation(), slot).second) {
       throw_internal("invalid plan: worker {} has two slots", address);
     }
-    colocated_count_ = std::max(colocated_count_, ++host_counts[address.substr(0, address.rfind(':'))]);
+    colocated_count_ = std::max(colocated_count_, ++host_counts[get_host(address)]);
     for (const RowRange range : list_rows(slot)) row_members_.emplace_back(range, slot);
+  }
+  for (const Slot slot : topology_.get_members()) {
+    const wire::Member& member = get_member(slot);
+    if (member.host_core_count() == 0) continue;
+    const auto host_member_count = static_cast<double>(host_counts[get_host(member.api_address())]);
+    members_per_core_[slot] = std::max(1.0, host_member_count / member.host_core_count());
+    max_members_per_core_ = std::max(max_members_per_core_, members_per_core_[slot]);
   }
   std::ranges::sort(row_members_);
   uint64_t row_count = 0;
@@ -116,6 +124,8 @@ std::vector<WorkerIdentity> Plan::list_members() const {
   for (const Slot slot : topology_.get_members()) members.push_back(get_identity(slot));
   return members;
 }
+
+std::string_view get_host(std::string_view address) { return address.substr(0, address.rfind(':')); }
 
 // A decision's meaning depends on the record, the inventory, the release and the cluster shape that step layouts use.
 // A restart discards all decisions.

@@ -31,6 +31,9 @@ class Plan {
   [[nodiscard]] size_t get_member_count() const { return slots_.size(); }
   // Returns the greatest number of members that share one host.
   [[nodiscard]] size_t get_colocated_count() const { return colocated_count_; }
+  // These return at least 1: for the host of `slot`, and the maximum of all hosts.
+  [[nodiscard]] double get_members_per_core(Slot slot) const { return members_per_core_[slot]; }
+  [[nodiscard]] double get_max_members_per_core() const { return max_members_per_core_; }
 
   [[nodiscard]] std::optional<Slot> find_slot(Incarnation incarnation) const;
   [[nodiscard]] const wire::Member& get_member(Slot slot) const { return content_.slots(static_cast<int>(slot)); }
@@ -57,9 +60,14 @@ class Plan {
   std::vector<std::pair<RowRange, Slot>> row_members_;  // Ascending.
   std::unordered_map<Incarnation, Slot> slots_;
   size_t colocated_count_ = 0;
+  std::vector<double> members_per_core_;  // By slot.
+  double max_members_per_core_ = 1;
 };
 
 using PlanPointer = std::shared_ptr<const Plan>;
+
+// Returns HOST for the address HOST:PORT.
+std::string_view get_host(std::string_view address);
 
 // Returns text that is equal for two plans if the decisions of one apply to the other.
 std::string format_lineage(const Plan& plan);

@@ -15,10 +15,14 @@ struct Timeouts {
   Seconds failure = 3;
   // Below 1 while members keep vanishing silently. It shortens the timeouts for silent peers and for proposals.
   double silence_factor = 1;
+  // How long a healthy member may wait for a core that it shares with others. Such a delay does not make it slow.
+  Seconds scheduling_delay = 0;
 
   // Returns longer timeouts for `colocated_count` workers that compete for the cores of one host.
-  [[nodiscard]] Timeouts scale_for_host(size_t colocated_count) const {
-    return {failure * (1 + static_cast<double>(colocated_count - 1) / 100)};
+  [[nodiscard]] Timeouts scale_for_host(size_t colocated_count, double members_per_core) const {
+    constexpr Seconds kDelayPerMember = 0.05;
+    return {.failure = failure * (1 + static_cast<double>(colocated_count - 1) / 100),
+            .scheduling_delay = kDelayPerMember * (members_per_core - 1)};
   }
 
   [[nodiscard]] Seconds get_heartbeat_interval() const { return failure / 6; }
@@ -26,7 +30,8 @@ struct Timeouts {
   [[nodiscard]] Seconds get_silent_loss_window() const { return 8 * failure; }
   // The silence_factor of such a job. Delays grow with the number of links, and the constant covers late ticks.
   [[nodiscard]] double get_min_silence_factor(size_t member_count) const {
-    return std::min(1.0, std::max((1 + static_cast<double>(member_count) / 250) / 6, 0.5 / failure));
+    return std::min(
+        1.0, std::max((1 + static_cast<double>(member_count) / 250) / 6, (0.5 + 2 * scheduling_delay) / failure));
   }
   // A poll needs more than a heartbeat from each worker, so its timeouts shrink less.
   [[nodiscard]] double get_poll_factor() const { return std::max(silence_factor, 0.5); }
@@ -40,10 +45,10 @@ struct Timeouts {
   [[nodiscard]] Seconds get_link_timeout() const { return 3 * failure; }
   // A longer interval between two messages of a peer is an interruption. The constant covers late ticks.
   [[nodiscard]] Seconds get_max_message_interval() const {
-    return get_heartbeat_interval() + std::max(0.3, failure / 10);
+    return get_heartbeat_interval() + std::max(0.3, failure / 10) + scheduling_delay;
   }
   // A peer is slow if the next of the messages that it has announced takes this long to arrive.
-  [[nodiscard]] Seconds get_max_transfer_time() const { return failure * 2 / 3; }
+  [[nodiscard]] Seconds get_max_transfer_time() const { return failure * 2 / 3 + 2 * scheduling_delay; }
   // The same for any of them. The sender with the least bandwidth queues a whole credit window, however small its
   // deficit.
   [[nodiscard]] Seconds get_max_queue_time() const { return 3 * failure; }

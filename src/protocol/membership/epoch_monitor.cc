@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/membership/speed_comparison.h"
+
 namespace exactsplit {
 
 EpochMonitor::EpochMonitor(ParticipantState& state, PeerLinks& links, Proposer& proposer)
@@ -74,7 +76,7 @@ void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartb
   if (has_completed_task || !has_own_work || state_.options.is_outranked()) record_task_completion();
   if (is_stalled()) request_optional_plan();
   if (links_.get_peer_count() == 0) return;
-  heartbeat.set_speed(state_.options.get_speed().latest());
+  heartbeat.set_speed(get_unshared_speed().latest());
   const Slot slot = links_.get_slot();
   if (state_.plan->get_member(slot).is_slow() && state_.plan->count_rows(slot) == 0) {
     state_.actions.emplace_back(ProbeSpeed{});
@@ -83,11 +85,15 @@ void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartb
 
 void EpochMonitor::check_speed(bool has_pending_task) {
   pace_monitor_.compare_speed(
-      state_.options.get_speed(), !has_pending_task && links_.is_receiving_slowly(),
+      get_unshared_speed(), !has_pending_task && links_.is_receiving_slowly(),
       state_.replan_cost_model.get_min_lag_duration(state_.get_timeouts(), state_.plan->get_member_count()),
       state_.now);
   const bool is_marked_slow = state_.plan->get_member(links_.get_slot()).is_slow();
   if (is_marked_slow ? has_recovered() : pace_monitor_.is_lagging()) request_optional_plan();
+}
+
+wire::Speed EpochMonitor::get_unshared_speed() const {
+  return compute_unshared_speed(state_.options.get_speed(), state_.plan->get_members_per_core(links_.get_slot()));
 }
 
 bool EpochMonitor::has_recovered() const {

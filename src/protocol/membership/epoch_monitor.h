@@ -46,6 +46,7 @@ class EpochMonitor {
   void escalate_request();
   // Returns the number of unsuspected members before this one.
   size_t send_replan_request(bool is_required);
+  [[nodiscard]] wire::Speed get_unshared_speed() const;
   [[nodiscard]] bool has_recovered() const;
   [[nodiscard]] bool is_blocked() const;
 

@@ -8,6 +8,7 @@
 
 #include "protocol/membership/churn_record.h"
 #include "protocol/membership/plan_builder.h"
+#include "protocol/placement/host_capacity.h"
 
 namespace exactsplit {
 namespace {
@@ -63,8 +64,17 @@ void JoinPolicy::look_for_workers() {
 
 void JoinPolicy::record_workers(const std::vector<WorkerIdentity>& workers) {
   const std::map<Incarnation, WaitingWorker> known_workers = std::exchange(waiting_workers_, {});
+  const HostCapacity hosts(*state_.plan);
+  std::unordered_map<std::string_view, size_t> member_counts;  // By host.
+  for (const Slot slot : state_.plan->get_topology().get_members())
+    ++member_counts[get_host(state_.plan->get_member(slot).api_address())];
+  std::unordered_map<std::string_view, size_t> joined_counts = member_counts;
+  vacancy_count_ = 0;
   for (const WorkerIdentity& worker : workers) {
-    if (state_.plan->find_slot(worker.incarnation)) continue;
+    const std::string_view host = get_host(worker.api_address);
+    const size_t member_limit = hosts.get_member_limit(worker.api_address);
+    if (state_.plan->find_slot(worker.incarnation) || member_counts[host] >= member_limit) continue;
+    if (joined_counts[host]++ < member_limit) ++vacancy_count_;
     const auto known = known_workers.find(worker.incarnation);
     // The last listing may be long before a straggler's eviction, because a complete plan lists no workers.
     const Seconds appearance_time =
@@ -94,7 +104,8 @@ bool JoinPolicy::has_waited(const WaitingWorker& worker) const {
   const Plan& plan = *state_.plan;
   const size_t member_count = plan.get_member_count();
   const size_t useful_count = std::max(member_count + 1, compute_useful_worker_count(plan.get_content().job()));
-  const size_t joined_count = std::min(member_count + waiting_workers_.size(), useful_count);
+  const size_t joined_count =
+      std::min(member_count + std::min(waiting_workers_.size(), std::max<size_t>(1, vacancy_count_)), useful_count);
   ReplanCostModel::Change join{
       .saved_fraction = 1 - static_cast<double>(member_count) / static_cast<double>(joined_count),
       .waiting_time = listing_time_ - worker.appearance_time,

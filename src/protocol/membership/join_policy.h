@@ -49,6 +49,7 @@ class JoinPolicy {
 
   ParticipantState& state_;
   std::map<Incarnation, WaitingWorker> waiting_workers_;
+  size_t vacancy_count_ = 0;              // How many of them their hosts have cores for.
   Seconds request_time_ = 0;              // Of the last ListWorkers, or of the epoch's start.
   Seconds listing_time_ = 0;              // Of the last reply.
   uint32_t median_backoff_exponent_ = 0;  // Of the members' addresses.

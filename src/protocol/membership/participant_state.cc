@@ -15,7 +15,7 @@ void ParticipantState::set_plan(PlanPointer new_plan) {
 
 Timeouts ParticipantState::get_timeouts() const {
   if (!plan) return options.timeouts;
-  Timeouts timeouts = options.timeouts.scale_for_host(plan->get_colocated_count());
+  Timeouts timeouts = options.timeouts.scale_for_host(plan->get_colocated_count(), plan->get_max_members_per_core());
   if (expects_silent_loss(*plan, now - plan_time, timeouts) && !has_false_suspicion())
     timeouts.silence_factor = timeouts.get_min_silence_factor(plan->get_member_count());
   return timeouts;

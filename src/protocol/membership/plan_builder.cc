@@ -9,6 +9,7 @@
 #include "protocol/membership/churn_record.h"
 #include "protocol/membership/member_assessment.h"
 #include "protocol/placement/holder_selection.h"
+#include "protocol/placement/host_capacity.h"
 #include "protocol/placement/row_group_rows.h"
 #include "protocol/placement/stripe_alignment.h"
 
@@ -57,7 +58,6 @@ wire::Plan create_first_plan(const PlanRequest& request) {
   wire::Plan plan;
   plan.set_job_id(request.job_id);
   *plan.mutable_job() = request.job;
-  plan.set_radix(request.radix);
   plan.set_initial_worker_count(request.candidates.size());
   wire::Capacity& minimum = *plan.mutable_initial_capacity() = request.candidates.front().reply.capacity();
   for (const PlanCandidate& candidate : request.candidates) {
@@ -110,11 +110,14 @@ void remove_old_evictions(wire::Plan& plan) {
 // Builds a plan for one choice of members.
 class PlanBuilder {
  public:
-  PlanBuilder(const PlanRequest& request, const MemberAssessment& assessment, Candidates members)
+  PlanBuilder(const PlanRequest& request, const MemberAssessment& assessment, const HostCapacity& hosts,
+              Candidates members)
       : request_(request),
         assessment_(assessment),
+        hosts_(hosts),
         previous_(request.previous.get()),
-        grid_(arrange_grid(request, std::move(members))),
+        radix_(hosts.choose_radix(members, request.radix)),
+        grid_(arrange_grid(request, std::move(members), radix_)),
         has_fast_member_(std::ranges::any_of(grid_.slots, [&assessment](const PlanCandidate* member) {
           return member != nullptr && !assessment.slow_members.contains(member->identity.incarnation);
         })) {}
@@ -267,6 +270,8 @@ class PlanBuilder {
   void write_placement(const std::vector<RowHolder>& holders) {
     plan_.clear_slots();
     clear_row_groups(plan_);
+    if (!grid_.keeps_slots) plan_.set_radix(radix_);
+    plan_.set_max_members_per_core(hosts_.get_max_members_per_core());
     write_slots(holders);
     if (grid_.width == 1) return select_merging_members(request_, grid_, plan_);
     if (plan_.epoch() == 1) plan_.set_initial_row_group_width(grid_.width);
@@ -285,6 +290,7 @@ class PlanBuilder {
       wire::Member& member = *plan_.add_slots();
       if (candidate == nullptr) continue;
       member = encode_identity(candidate->identity);
+      member.set_host_core_count(hosts_.get_core_count(member.api_address()));
       member.set_weight(holder->weight);
       for (const RowRange& range : holder->rows) *member.add_rows() = encode_range(range);
       member.set_is_slow(is_slow(*candidate));
@@ -379,7 +385,9 @@ class PlanBuilder {
 
   const PlanRequest& request_;
   const MemberAssessment& assessment_;
+  const HostCapacity& hosts_;
   const Plan* previous_;
+  uint32_t radix_;  // Of a new grid.
   Grid grid_;
   bool has_fast_member_;
   bool uses_block_rows_ = are_block_rows_disjoint(request_.candidates);
@@ -410,13 +418,15 @@ PlanProposal build_plan_of_candidates(const PlanRequest& request) {
       healthy_candidates.push_back(&candidate);
     }
   }
-  PlanProposal proposal = PlanBuilder(request, assessment, healthy_candidates).build_proposal();
+  const HostCapacity hosts(request);
+  hosts.remove_surplus_workers(request, healthy_candidates);
+  PlanProposal proposal = PlanBuilder(request, assessment, hosts, healthy_candidates).build_proposal();
   if (proposal.plan) return proposal;
   std::erase_if(all_candidates, [&](const PlanCandidate* candidate) {
     return std::ranges::count(healthy_candidates, candidate) == 0 &&
            decode_range_set(candidate->reply.readable_rows()).compute_intersection(proposal.unreachable_rows).empty();
   });
-  return PlanBuilder(request, assessment, all_candidates).build_proposal();
+  return PlanBuilder(request, assessment, hosts, all_candidates).build_proposal();
 }
 
 }  // namespace

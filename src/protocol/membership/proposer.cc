@@ -260,12 +260,7 @@ void Proposer::propose_plan(const WorkerPoll& poll, const PollSummary& summary) 
     takeover_requester_.record_attempt(PlanBlocker::Kind::kNone);
     return become_idle();
   }
-  wire::Message cancellation;
-  cancellation.mutable_poll_cancellation();
-  for (const auto& [incarnation, candidate] : poll.get_replies()) {
-    if (candidate.reply.status() == wire::PollReply::READY && !proposal.plan->find_slot(incarnation))
-      state_.actions.emplace_back(SendMessage{candidate.identity, cancellation});
-  }
+  poll.cancel_unused_admissions(*proposal.plan);
   store_plan(std::move(proposal.plan));
 }
 

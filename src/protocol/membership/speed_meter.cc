@@ -22,7 +22,7 @@ void SpeedMeter::finish_sample(Seconds now, Seconds process_cpu_seconds, double 
   const Seconds cpu_seconds = std::max(std::exchange(task_cpu_seconds_, 0),
                                        process_cpu_seconds - std::exchange(process_cpu_seconds_, process_cpu_seconds));
   std::shift_left(samples_.begin(), samples_.end(), 1);
-  samples_.back() = {processor_speed * std::min(1.0, cpu_seconds / busy_seconds_), now};
+  samples_.back() = {processor_speed * std::min(1.0, cpu_seconds / busy_seconds_), now, processor_speed};
   const double decay = std::exp(-busy_seconds_ / kAverageDecayTime);
   sampled_work_ = sampled_work_ * decay + samples_.back().speed * busy_seconds_;
   sampled_seconds_ = sampled_seconds_ * decay + std::exchange(busy_seconds_, 0);
@@ -32,6 +32,7 @@ wire::Speed SpeedMeter::get_speed(Seconds now) const {
   wire::Speed speed;
   speed.set_latest(samples_.back().speed);
   if (samples_.front().speed != 0) speed.set_recent_peak(std::ranges::max(samples_, {}, &Sample::speed).speed);
+  speed.set_processor(std::ranges::max(samples_, {}, &Sample::processor_speed).processor_speed);
   speed.set_age_seconds(now - samples_.back().end_time);
   if (sampled_seconds_ >= kMinAverageSeconds) speed.set_average(sampled_work_ / sampled_seconds_);
   return speed;

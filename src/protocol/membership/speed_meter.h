@@ -30,6 +30,7 @@ class SpeedMeter {
   struct Sample {
     double speed = 0;
     Seconds end_time = 0;
+    double processor_speed = 0;
   };
 
   std::array<Sample, kSampleCount> samples_;  // The latest is last.

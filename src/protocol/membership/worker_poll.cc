@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "protocol/membership/member_assessment.h"
 
@@ -56,6 +57,8 @@ void WorkerPoll::record_reply(Incarnation sender, const wire::PollReply& reply, 
   replies_.emplace(sender, PlanCandidate{target->second, reply});
   pending_.erase(target);
   reply_time_ = now;
+  reply_delays_.push_back(now - start_time_);
+  if (suspects_.contains(sender)) suspect_reply_times_.push_back(now);
   suspects_.insert(reply.suspects().begin(), reply.suspects().end());
   if (options_.waits_for_slow_workers) return;
   for (const Incarnation peer : reply.slow_peers()) {
@@ -65,22 +68,36 @@ void WorkerPoll::record_reply(Incarnation sender, const wire::PollReply& reply, 
   }
 }
 
+// Overload delays the replies of healthy workers, and makes many of them suspects. A failure does neither.
+Seconds WorkerPoll::get_suspect_deadline() const {
+  constexpr double kMaxDelayPerMedianDelay = 3;
+  constexpr size_t kMinFalseSuspectCount = 3;  // One failed link makes two.
+  const Timeouts& timeouts = options_.timeouts;
+  const Seconds median_delay = reply_delays_.empty() ? 0 : reply_delays_[(reply_delays_.size() - 1) / 2];
+  const Seconds deadline =
+      start_time_ + std::max(timeouts.get_suspect_reply_timeout(), kMaxDelayPerMedianDelay * median_delay);
+  if (suspect_reply_times_.size() < kMinFalseSuspectCount) return deadline;
+  return std::max(deadline, suspect_reply_times_.back() + timeouts.failure);
+}
+
 bool WorkerPoll::is_finished(Seconds now) const {
   const Timeouts& timeouts = options_.timeouts;
   if (pending_.empty()) return true;
   const double factor = timeouts.get_poll_factor();
   const bool is_overdue = now - start_time_ >= factor * timeouts.get_poll_timeout(replies_.size() + pending_.size());
   if (is_overdue && now - reply_time_ >= factor * timeouts.failure * 2 / 3) return true;
+  const auto is_optional_target = [this](const auto& target) { return is_optional(target.first); };
+  if (std::ranges::all_of(pending_, is_optional_target))
+    return now - start_time_ >= timeouts.get_suspect_reply_timeout();
+  if (now < get_suspect_deadline()) return false;
   // Many missing replies suggest a slow network, and a few suggest failed workers.
   constexpr size_t kMinRepliesPerMissingReply = 8;
   if (replies_.size() >= kMinRepliesPerMissingReply * pending_.size() &&
       now - reply_time_ >= factor * timeouts.failure) {
     return true;
   }
-  return now - start_time_ >= timeouts.get_suspect_reply_timeout() &&
-         std::ranges::all_of(pending_, [this](const auto& target) {
-           return suspects_.contains(target.first) || is_optional(target.first);
-         });
+  return std::ranges::all_of(
+      pending_, [&](const auto& target) { return suspects_.contains(target.first) || is_optional_target(target); });
 }
 
 bool WorkerPoll::can_relay(const WorkerIdentity& worker) const {
@@ -104,24 +121,31 @@ bool WorkerPoll::advance_time(Seconds now) {
   if (is_due) send_time_ = now;
   // Each new relay opens further connections, which would slow a congested network even more.
   const bool is_relay_overdue = is_repeated && std::has_single_bit(++repeat_count_);
+  std::set<Incarnation> receivers;
   for (Group& group : groups_) {
     const bool has_failed_relay =
         pending_.size() + replies_.size() > options_.max_direct_count && !can_relay(group.workers[group.relay_index]);
     const bool has_new_relay = (is_relay_overdue || has_failed_relay) && replace_relay(group);
-    if (is_due || has_new_relay) send_to_group(group, request_, /*includes_responders=*/false);
+    if (!is_due && !has_new_relay) continue;
+    if (receivers.empty()) receivers = list_targets(/*includes_responders=*/false);
+    send_to_group(group, request_, receivers);
   }
   return false;
 }
 
-void WorkerPoll::send_to_group(const Group& group, wire::Message message, bool includes_responders,
+std::set<Incarnation> WorkerPoll::list_targets(bool includes_responders) const {
+  const auto pending_targets = pending_ | std::views::keys;
+  std::set<Incarnation> targets(pending_targets.begin(), pending_targets.end());
+  if (includes_responders) std::ranges::copy(replies_ | std::views::keys, std::inserter(targets, targets.end()));
+  return targets;
+}
+
+void WorkerPoll::send_to_group(const Group& group, wire::Message message, const std::set<Incarnation>& receivers,
                                bool may_use_relay) const {
   const WorkerIdentity& relay = group.workers[group.relay_index];
-  const bool is_direct = pending_.size() + (includes_responders ? replies_.size() : 0) <= options_.max_direct_count ||
-                         !can_relay(relay) || !may_use_relay;
+  const bool is_direct = receivers.size() <= options_.max_direct_count || !can_relay(relay) || !may_use_relay;
   for (const WorkerIdentity& worker : group.workers) {
-    if (!pending_.contains(worker.incarnation) && !(includes_responders && replies_.contains(worker.incarnation))) {
-      continue;
-    }
+    if (!receivers.contains(worker.incarnation)) continue;
     if (is_direct) {
       actions_.emplace_back(SendMessage{worker, message});
     } else {
@@ -132,17 +156,31 @@ void WorkerPoll::send_to_group(const Group& group, wire::Message message, bool i
 }
 
 void WorkerPoll::send_cancellations(bool is_plan_proposed) const {
+  // A paused worker reads the poll when it resumes.
+  send_cancellations(list_targets(/*includes_responders=*/!is_plan_proposed));
+}
+
+void WorkerPoll::cancel_unused_admissions(const Plan& plan) const {
+  std::set<Incarnation> receivers;
+  for (const auto& [incarnation, candidate] : replies_) {
+    if (candidate.reply.status() == wire::PollReply::READY && !plan.find_slot(incarnation))
+      receivers.insert(incarnation);
+  }
+  send_cancellations(receivers);
+}
+
+void WorkerPoll::send_cancellations(const std::set<Incarnation>& receivers) const {
   wire::Message message;
   message.mutable_poll_cancellation();
-  // A paused worker reads the poll when it resumes.
-  for (const Group& group : groups_) send_to_group(group, message, !is_plan_proposed);
+  for (const Group& group : groups_) send_to_group(group, message, receivers);
 }
 
 void WorkerPoll::send_job_finished(Incarnation proposer) const {
   wire::Message message;
   message.mutable_job_finished();
+  const std::set<Incarnation> receivers = list_targets(/*includes_responders=*/true);
   for (const Group& group : groups_) {
-    send_to_group(group, message, /*includes_responders=*/true,
+    send_to_group(group, message, receivers,
                   /*may_use_relay=*/group.workers[group.relay_index].incarnation != proposer);
   }
 }

@@ -40,6 +40,8 @@ class WorkerPoll {
 
   // Tells workers that no plan with them follows: those that did not reply, and the others unless `is_plan_proposed`.
   void send_cancellations(bool is_plan_proposed) const;
+  // Tells the workers that were ready, and that `plan` omits.
+  void cancel_unused_admissions(const Plan& plan) const;
   // Tells all targets that the job has ended. The participant of `proposer` has ended too, so it relays nothing.
   void send_job_finished(Incarnation proposer) const;
 
@@ -55,17 +57,24 @@ class WorkerPoll {
   };
 
   [[nodiscard]] bool is_finished(Seconds now) const;
+  // Returns when the poll stops waiting for suspects.
+  [[nodiscard]] Seconds get_suspect_deadline() const;
   [[nodiscard]] bool can_relay(const WorkerIdentity& worker) const;
   // Selects the next worker that can relay, and returns whether there is one.
   bool replace_relay(Group& group) const;
-  // Sends `message` to the group's unanswered targets, and with `includes_responders` to those that replied.
-  void send_to_group(const Group& group, wire::Message message, bool includes_responders,
+  // Returns the unanswered targets, and with `includes_responders` those that replied.
+  [[nodiscard]] std::set<Incarnation> list_targets(bool includes_responders) const;
+  // Sends `message` to those of `receivers` that are in the group.
+  void send_to_group(const Group& group, wire::Message message, const std::set<Incarnation>& receivers,
                      bool may_use_relay = true) const;
+  void send_cancellations(const std::set<Incarnation>& receivers) const;
 
   wire::Message request_;
   PollOptions options_;
   Seconds start_time_;
   Seconds reply_time_;
+  std::vector<Seconds> reply_delays_;         // Ascending.
+  std::vector<Seconds> suspect_reply_times_;  // Ascending.
   std::optional<Seconds> send_time_;
   uint32_t repeat_count_ = 0;
   ActionQueue& actions_;

@@ -1,10 +1,11 @@
 #include "protocol/membership/worker_selector.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <tuple>
 
-#include "common/hash.h"
+#include "protocol/placement/host_capacity.h"
 
 namespace exactsplit {
 namespace {
@@ -18,26 +19,44 @@ bool has_withdrawn(const PlanPointer& plan, Incarnation worker) {
 }  // namespace
 
 // Prefers the same workers for the same input (rendezvous hashing), because they may have its bins cached.
-std::vector<WorkerIdentity> WorkerSelector::list_new_workers(const StoreSnapshot& snapshot, bool is_optional,
-                                                             bool is_takeover) const {
+std::vector<WorkerIdentity> WorkerSelector::list_new_workers(const StoreSnapshot& snapshot,
+                                                             const std::vector<WorkerIdentity>& members,
+                                                             bool is_optional, bool is_takeover) const {
   std::vector<WorkerIdentity> workers = snapshot.leased_workers;
   std::erase_if(workers, [&](const WorkerIdentity& worker) {
     return (state_.plan && !state_.is_suspended() && state_.plan->find_slot(worker.incarnation)) ||
            state_.terminated_workers.contains(worker.incarnation) ||
            (is_optional && (!join_policy_.may_join(worker) || state_.memory_survey.is_too_small(worker.incarnation)));
   });
-  const uint64_t seed = snapshot.job.location_checksum();
-  std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
+  const auto get_preference = [&](const WorkerIdentity& worker) {
     // A worker that resumes a job is preferred, because it holds the checkpoints. In a takeover, only this one is known
     // to read the job's objects.
     const bool is_resuming = worker == state_.options.identity && (state_.history.get_step_index() > 0 || is_takeover);
     const bool was_evicted =
         (has_blocked_member_ && !join_policy_.may_join(worker)) || has_withdrawn(state_.plan, worker.incarnation);
-    return std::tuple(
-        state_.memory_survey.is_too_small(worker.incarnation), unavailable_workers_.contains(worker.incarnation),
-        snapshot.overdue_workers.contains(worker.incarnation), was_evicted,
-        snapshot.suspected_readers.contains(worker.incarnation), !is_resuming,
-        is_optional && join_policy_.has_failed_to_join(worker.incarnation), compute_checksum(worker.api_address, seed));
+    return std::tuple(state_.memory_survey.is_too_small(worker.incarnation),
+                      unavailable_workers_.contains(worker.incarnation),
+                      snapshot.overdue_workers.contains(worker.incarnation), was_evicted,
+                      snapshot.suspected_readers.contains(worker.incarnation), !is_resuming,
+                      is_optional && join_policy_.has_failed_to_join(worker.incarnation));
+  };
+  std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
+    return std::pair(get_preference(worker), compute_worker_order(snapshot.job, worker));
+  });
+  // Each host gets one member before any gets another.
+  std::map<std::string_view, size_t> member_counts;
+  for (const WorkerIdentity& member : members) ++member_counts[get_host(member.api_address)];
+  std::map<Incarnation, size_t> host_indices;
+  for (const WorkerIdentity& worker : workers)
+    host_indices[worker.incarnation] = member_counts[get_host(worker.api_address)]++;
+  if (is_optional) {
+    const HostCapacity hosts(*state_.plan);
+    std::erase_if(workers, [&](const WorkerIdentity& worker) {
+      return host_indices[worker.incarnation] >= hosts.get_member_limit(worker.api_address);
+    });
+  }
+  std::ranges::stable_sort(workers, {}, [&](const WorkerIdentity& worker) {
+    return std::pair(get_preference(worker), host_indices[worker.incarnation]);
   });
   return workers;
 }
@@ -58,7 +77,10 @@ PollTargets WorkerSelector::select_targets(const StoreSnapshot& snapshot, Attemp
            !(needs_workers ? unavailable_workers_.contains(member)
                            : std::ranges::binary_search(state_.suspected_peers, member));
   };
-  const size_t available_count = std::ranges::count_if(targets.workers, is_available, &WorkerIdentity::incarnation);
+  std::vector<WorkerIdentity> available_members;
+  std::ranges::copy_if(targets.workers, std::back_inserter(available_members), is_available,
+                       &WorkerIdentity::incarnation);
+  const size_t available_count = available_members.size();
   const size_t useful_count = compute_useful_worker_count(snapshot.job);
   // The rows of a crashed reader go to a survivor first, which is unlike its restarted process.
   const bool is_quarantined = snapshot.has_crashed_reader && !needs_workers && !attempt.adds_workers &&
@@ -66,8 +88,8 @@ PollTargets WorkerSelector::select_targets(const StoreSnapshot& snapshot, Attemp
   if (available_count >= useful_count || is_quarantined) return targets;
 
   const bool is_optional = !needs_workers && available_count != 0;
-  std::vector<WorkerIdentity> new_workers =
-      list_new_workers(snapshot, state_.is_member() && !targets.needs_other_workers, attempt.is_takeover);
+  std::vector<WorkerIdentity> new_workers = list_new_workers(
+      snapshot, available_members, state_.is_member() && !targets.needs_other_workers, attempt.is_takeover);
   for (WorkerIdentity& worker : new_workers | std::views::take(useful_count - available_count)) {
     if (is_optional) targets.optional_workers.insert(worker.incarnation);
     if (state_.is_member() && (attempt.adds_workers || !is_optional)) join_policy_.record_attempt(worker);

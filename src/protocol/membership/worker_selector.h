@@ -38,9 +38,10 @@ class WorkerSelector {
   void restart_if_exhausted(const StoreSnapshot& snapshot);
 
  private:
-  // Returns all eligible workers, in order of preference.
-  [[nodiscard]] std::vector<WorkerIdentity> list_new_workers(const StoreSnapshot& snapshot, bool is_optional,
-                                                             bool is_takeover) const;
+  // Returns all workers that are eligible beside `members`, in order of preference.
+  [[nodiscard]] std::vector<WorkerIdentity> list_new_workers(const StoreSnapshot& snapshot,
+                                                             const std::vector<WorkerIdentity>& members,
+                                                             bool is_optional, bool is_takeover) const;
 
   const ParticipantState& state_;
   JoinPolicy& join_policy_;

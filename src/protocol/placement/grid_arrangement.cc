@@ -215,13 +215,13 @@ void sort_by_replicas(std::vector<const PlanCandidate*>& members) {
   std::ranges::stable_sort(members, {}, [&](const PlanCandidate* member) { return ranks.at(member); });
 }
 
-Grid create_grid(const PlanRequest& request, std::vector<const PlanCandidate*> members) {
+Grid create_grid(const PlanRequest& request, std::vector<const PlanCandidate*> members, uint32_t radix) {
   // The members of a plan by rows have the state of their own rows only.
   const Plan* previous = request.previous.get();
   const bool is_by_rows =
       previous != nullptr && previous->get_member_count() > 1 && previous->get_row_groups().get_width() == 1;
   if (request.job.column_groups().empty() || members.size() < 2 || is_by_rows) return {std::move(members)};
-  ShapeInput input{request.job, members.size(), members.front()->reply.capacity(), request.radix};
+  ShapeInput input{request.job, members.size(), members.front()->reply.capacity(), radix};
   for (const PlanCandidate* member : members) {
     input.capacity.set_cache_bytes(std::min(input.capacity.cache_bytes(), member->reply.capacity().cache_bytes()));
     input.capacity.set_thread_count(std::min(input.capacity.thread_count(), member->reply.capacity().thread_count()));
@@ -236,7 +236,7 @@ Grid create_grid(const PlanRequest& request, std::vector<const PlanCandidate*> m
     if (shape.width > 1) add_to_smallest_clusters(holders, clusters);
   }
   if (shape.width == 1) return {previous == nullptr ? sort_by_block_rows(std::move(members)) : std::move(members)};
-  return place_row_groups(clusters, shape.width, request.radix);
+  return place_row_groups(clusters, shape.width, radix);
 }
 
 void fill_vacancies(const Plan& previous, std::vector<const PlanCandidate*> new_members, Grid& grid) {
@@ -270,13 +270,13 @@ ColumnGroupSet find_reported_column_groups(const PlanCandidate& candidate, const
   return has_most_rows ? decode_column_groups(blocks.column_groups()) : ColumnGroupSet();
 }
 
-Grid arrange_grid(const PlanRequest& request, std::vector<const PlanCandidate*> members) {
+Grid arrange_grid(const PlanRequest& request, std::vector<const PlanCandidate*> members, uint32_t radix) {
   std::ranges::sort(members, {}, [](const PlanCandidate* member) -> auto& { return member->identity.api_address; });
   const Plan* previous = request.previous.get();
   const size_t slot_count = previous != nullptr ? previous->get_content().slots_size() : 0;
   if (previous == nullptr || members.size() > slot_count || 2 * members.size() <= slot_count) {
-    Grid grid = create_grid(request, std::move(members));
-    if (grid.width == 1 && grid.slots.size() > request.radix) sort_by_replicas(grid.slots);
+    Grid grid = create_grid(request, std::move(members), radix);
+    if (grid.width == 1 && grid.slots.size() > radix) sort_by_replicas(grid.slots);
     return grid;
   }
   Grid grid{.slots = std::vector<const PlanCandidate*>(slot_count),

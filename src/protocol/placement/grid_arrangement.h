@@ -17,7 +17,7 @@ struct Grid {
 
 // Survivors keep their slots and new members fill vacancies, unless the grid would overflow or be half empty. In a new
 // grid, workers with blocks of the same rows form a row group, whatever their addresses, if that shape is the fastest.
-Grid arrange_grid(const PlanRequest& request, std::vector<const PlanCandidate*> members);
+Grid arrange_grid(const PlanRequest& request, std::vector<const PlanCandidate*> members, uint32_t radix);
 
 // Returns the column groups of which `candidate` has reported blocks, if they are mostly those of `rows`.
 ColumnGroupSet find_reported_column_groups(const PlanCandidate& candidate, const RangeSet& rows);

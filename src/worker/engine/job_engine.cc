@@ -79,7 +79,7 @@ class JobEngine::Implementation {
 
   void dispatch_message(ReceivedMessage& received) {
     const std::string job_id = received.message.job_id();
-    if (has_plan_before_restart(received.message)) return;
+    if (has_plan_before_restart(received.message) || has_plan_before_departure(received.message)) return;
     if (!hosts_.contains(job_id) && is_finished(job_id)) {
       if (received.message.has_heartbeat() || can_create_participant(received.message)) {
         answer_for_finished_job(std::move(received));
@@ -125,7 +125,7 @@ class JobEngine::Implementation {
  private:
   enum class StoredState { kUnknown, kUnfinished, kFinished };
 
-  struct Restart {
+  struct EpochRecord {
     uint64_t epoch = 0;
     Stopwatch age;
   };
@@ -196,6 +196,17 @@ class JobEngine::Implementation {
     return entry != restarts_by_job_.end() && message.epoch() < entry->second.epoch;
   }
 
+  // A late copy of an old plan would make an evicted worker begin that epoch again, and its peers would answer with
+  // more plans. Epochs repeat after a restore of the store, but a poll then creates the host first.
+  bool has_plan_before_departure(const wire::Message& message) {
+    if ((!message.has_sync() && !message.has_plan_announcement()) || hosts_.contains(message.job_id())) return false;
+    const Timeouts timeouts{std::chrono::duration<double>(resources.options.failure_timeout).count()};
+    std::erase_if(departures_by_job_,
+                  [&](const auto& entry) { return entry.second.age.get_seconds() > timeouts.get_standby_timeout(); });
+    const auto entry = departures_by_job_.find(message.job_id());
+    return entry != departures_by_job_.end() && message.epoch() <= entry->second.epoch;
+  }
+
   // The sender is late, or else the store was restored from a backup that lacks the outcome. If the store lacks the
   // record, the sender may have another store, so this worker only declines its polls, as it does if the lookup fails.
   // Messages that arrive during the lookup share its result.
@@ -263,7 +274,9 @@ class JobEngine::Implementation {
     const bool is_active = host.get_status() == Participant::Status::kActive;
     publish_progress(host.get_job_id(), is_active ? host.get_progress() : std::nullopt);
     if (!is_active && host.get_restart_epoch() != 0)
-      restarts_by_job_.try_emplace(host.get_job_id(), Restart{.epoch = host.get_restart_epoch()});
+      restarts_by_job_.try_emplace(host.get_job_id(), EpochRecord{.epoch = host.get_restart_epoch()});
+    if (host.get_status() == Participant::Status::kDetached && host.get_departure_epoch() != 0)
+      departures_by_job_[host.get_job_id()] = {.epoch = host.get_departure_epoch()};
     if (!is_active) resources.event_loop.post_event([this] { admit_queued_jobs(); });
     if (host.get_status() == Participant::Status::kDetached && host.needs_adoption())
       adopt_job(host.get_job_id(), /*record_checksum=*/0, /*is_new=*/false);
@@ -307,7 +320,8 @@ class JobEngine::Implementation {
   std::deque<std::string> finished_job_ids_;  // The latest first. Late messages must not revive these jobs.
   std::deque<std::string> resumed_job_ids_;   // Former finished_job_ids_ for which the store had no outcome.
   std::map<std::string, std::vector<ReceivedMessage>> late_messages_;
-  std::map<std::string, Restart> restarts_by_job_;
+  std::map<std::string, EpochRecord> restarts_by_job_;
+  std::map<std::string, EpochRecord> departures_by_job_;
   bool is_draining_ = false;
   const int64_t start_time_ms_ = get_unix_time_ms();
   CrashReporter crash_reporter_;

@@ -42,6 +42,10 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   }
   // Returns JobSummary::restart_epoch of the latest known plan, or 0.
   [[nodiscard]] uint64_t get_restart_epoch() const { return participant_.get_state().get_restart_epoch(); }
+  // Returns the epoch of the latest known plan if that omits this worker, or else 0.
+  [[nodiscard]] uint64_t get_departure_epoch() const {
+    return participant_.is_leaving() && !needs_adoption() ? participant_.get_state().get_epoch() : 0;
+  }
   // Returns nothing if this worker neither plans the job nor is a member.
   [[nodiscard]] std::optional<JobProgress> get_progress() const;
 

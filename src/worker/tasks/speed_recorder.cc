@@ -1,7 +1,10 @@
 #include "worker/tasks/speed_recorder.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <ctime>
+#include <fstream>
 
 #include "common/hash.h"
 
@@ -24,6 +27,17 @@ double measure_processor_speed() {
   return 1 / std::max(1e-9, stopwatch.get_seconds());
 }
 
+wire::Speed describe_cores() {
+  wire::Speed speed;
+  cpu_set_t mask;
+  if (sched_getaffinity(0, sizeof(mask), &mask) != 0) return speed;
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  speed.set_core_count(CPU_COUNT(&mask));
+  speed.set_core_set_id(compute_checksum(boot_id.append(reinterpret_cast<const char*>(&mask), sizeof(mask))));
+  return speed;
+}
+
 }  // namespace
 
 Seconds get_thread_cpu_seconds() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
@@ -44,8 +58,11 @@ void SpeedRecorder::record_task(Seconds busy_seconds, Seconds cpu_seconds) {
 }
 
 wire::Speed SpeedRecorder::get_speed() const {
+  static const wire::Speed cores = describe_cores();
   const std::lock_guard lock(mutex_);
-  return meter_.get_speed(stopwatch_.get_seconds());
+  wire::Speed speed = meter_.get_speed(stopwatch_.get_seconds());
+  speed.MergeFrom(cores);
+  return speed;
 }
 
 }  // namespace exactsplit
