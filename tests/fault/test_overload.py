@@ -5,6 +5,8 @@ import signal
 import time
 
 from fault_cluster import FaultCluster
+from promise_check.preparation import create_synthetic_case
+from promise_check.workload import Case
 from support.program import wait_until
 
 SYNC = 13  # The field of Message whose payload is the plan.
@@ -18,7 +20,7 @@ def test_default_plan_counts_cores_and_replaces_paused_member(tmp_path):
     with FaultCluster(tmp_path, failure_timeout=3) as cluster:
         launcher = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
         acceptor, *_ = cluster.add_nodes(7, launcher=launcher)
-        job_path = acceptor.worker.submit_job(cluster.generate_long_job())
+        job_path = acceptor.worker.submit_job(cluster.generate_job("--job-only", row_count=10**8, feature_count=2000))
         wait_until(lambda: len(list_members(cluster)) >= 4)
         assert "epoch=1 begins with worker_count=4," in cluster.read_logs()
         member = next(node for node in list_members(cluster) if node is not acceptor)
@@ -27,6 +29,7 @@ def test_default_plan_counts_cores_and_replaces_paused_member(tmp_path):
         member.worker.process.send_signal(signal.SIGCONT)
         assert "worker_count=5" not in cluster.read_logs()
         acceptor.worker.request_document(job_path + "/cancel", {})
+        assert cluster.run_job(Case("synthetic", **create_synthetic_case(100_000, 3)))["state"] == "succeeded"
 
 
 def test_evicted_worker_ignores_late_copy_of_its_plan(tmp_path):
@@ -51,3 +54,4 @@ def test_evicted_worker_ignores_late_copy_of_its_plan(tmp_path):
         time.sleep(1)
         assert member.read_log().count("epoch=1 begins") == 1
         acceptor.worker.request_document(job_path + "/cancel", {})
+        assert cluster.run_job(Case("synthetic", **create_synthetic_case(100_000, 3)))["state"] == "succeeded"

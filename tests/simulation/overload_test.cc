@@ -55,7 +55,7 @@ TEST(OverloadTest, DefaultPlanHasTwoMembersForEachCore) {
 
 TEST(OverloadTest, DefaultPlanHasMoreMembersIfTheirRowsNeedTheMemory) {
   SimulationOptions options = create_default_plan_options();
-  options.job.row_count = 6'000'000'000;  // 24 bytes for each need 23 caches of 6 GiB.
+  options.job.row_count = 12'000'000'000;  // 12 bytes for each need 23 caches of 6 GiB.
   SimulatedCluster cluster(options);
   ASSERT_TRUE(cluster.run_until_outcome(300));
   EXPECT_EQ(count_members_by_host(cluster), std::vector<size_t>(kHostCount, 8));
@@ -118,12 +118,12 @@ TEST(OverloadTest, MarksMemberWithSlowProcessorBesideOthersOfItsHost) {
   EXPECT_EQ(cluster.store.plans.at(2)->get_content().reason(), cluster.workers[20]->identity.api_address + " is slow");
 }
 
-TEST(OverloadTest, EvictsPausedMemberWithinTwoFailureTimeouts) {
+TEST(OverloadTest, EvictsPausedMemberWithinThreeFailureTimeouts) {
   SimulatedCluster cluster(create_options(42));
   cluster.run_until_outcome(3);
   SimulatedWorker& worker = *cluster.workers[50];
-  worker.pause_end_time = cluster.now + 12;
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.store.plans.size() == 2; }, 2 * 3 * 1.41));
+  worker.pause_end_time = cluster.now + 20;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.store.plans.size() == 2; }, 3 * 3 * 1.41));
   EXPECT_EQ(cluster.get_latest_plan()->get_content().reason(), worker.identity.api_address + " does not answer");
 }
 

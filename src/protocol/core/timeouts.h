@@ -15,14 +15,15 @@ struct Timeouts {
   Seconds failure = 3;
   // Below 1 while members keep vanishing silently. It shortens the timeouts for silent peers and for proposals.
   double silence_factor = 1;
-  // How long a healthy member may wait for a core that it shares with others. Such a delay does not make it slow.
+  // How long a healthy member may wait for a core that it shares with others. Peers allow for it beyond their timeouts.
   Seconds scheduling_delay = 0;
 
   // Returns longer timeouts for `colocated_count` workers that compete for the cores of one host.
   [[nodiscard]] Timeouts scale_for_host(size_t colocated_count, double members_per_core) const {
-    constexpr Seconds kDelayPerMember = 0.05;
-    return {.failure = failure * (1 + static_cast<double>(colocated_count - 1) / 100),
-            .scheduling_delay = kDelayPerMember * (members_per_core - 1)};
+    constexpr Seconds kDelayPerMember = 0.15;
+    const Seconds scaled_failure = failure * (1 + static_cast<double>(colocated_count - 1) / 100);
+    return {.failure = scaled_failure,
+            .scheduling_delay = std::min(kDelayPerMember * (members_per_core - 1), scaled_failure)};
   }
 
   [[nodiscard]] Seconds get_heartbeat_interval() const { return failure / 6; }
@@ -30,8 +31,7 @@ struct Timeouts {
   [[nodiscard]] Seconds get_silent_loss_window() const { return 8 * failure; }
   // The silence_factor of such a job. Delays grow with the number of links, and the constant covers late ticks.
   [[nodiscard]] double get_min_silence_factor(size_t member_count) const {
-    return std::min(
-        1.0, std::max((1 + static_cast<double>(member_count) / 250) / 6, (0.5 + 2 * scheduling_delay) / failure));
+    return std::min(1.0, std::max((1 + static_cast<double>(member_count) / 250) / 6, 0.5 / failure));
   }
   // A poll needs more than a heartbeat from each worker, so its timeouts shrink less.
   [[nodiscard]] double get_poll_factor() const { return std::max(silence_factor, 0.5); }
@@ -51,7 +51,7 @@ struct Timeouts {
   [[nodiscard]] Seconds get_max_transfer_time() const { return failure * 2 / 3 + 2 * scheduling_delay; }
   // The same for any of them. The sender with the least bandwidth queues a whole credit window, however small its
   // deficit.
-  [[nodiscard]] Seconds get_max_queue_time() const { return 3 * failure; }
+  [[nodiscard]] Seconds get_max_queue_time() const { return 3 * failure + 2 * scheduling_delay; }
   // A link is delayed if an announced message has been outstanding for longer: beyond the next heartbeat.
   [[nodiscard]] Seconds get_max_uncongested_queue_time() const { return 1.5 * get_heartbeat_interval(); }
   // A link is idle if no heartbeat has found a message in flight for this long. A sender divides its bandwidth among
@@ -76,7 +76,9 @@ struct Timeouts {
     return failure * (1 + static_cast<double>(target_count) / 100);
   }
   // A poll waits this long for a worker that its peers suspect.
-  [[nodiscard]] Seconds get_suspect_reply_timeout() const { return get_poll_factor() * failure / 12; }
+  [[nodiscard]] Seconds get_suspect_reply_timeout() const {
+    return get_poll_factor() * failure / 12 + scheduling_delay;
+  }
   // A worker waits this long for room before it answers a queued job's poll.
   [[nodiscard]] Seconds get_busy_reply_delay() const { return failure / 3; }
   // A job waits this long for later jobs of its own priority to end, before it preempts them.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/membership/speed_comparison.h"
-
 namespace exactsplit {
 
 EpochMonitor::EpochMonitor(ParticipantState& state, PeerLinks& links, Proposer& proposer)
@@ -92,8 +90,14 @@ void EpochMonitor::check_speed(bool has_pending_task) {
   if (is_marked_slow ? has_recovered() : pace_monitor_.is_lagging()) request_optional_plan();
 }
 
+// The other members of the host take their share of this one's core, which does not make it slow.
 wire::Speed EpochMonitor::get_unshared_speed() const {
-  return compute_unshared_speed(state_.options.get_speed(), state_.plan->get_members_per_core(links_.get_slot()));
+  wire::Speed speed = state_.options.get_speed();
+  const double members_per_core = state_.plan->get_members_per_core(links_.get_slot());
+  if (members_per_core == 1) return speed;
+  speed.set_latest(std::min(speed.latest() * members_per_core, speed.processor()));
+  speed.set_recent_peak(std::min(speed.recent_peak() * members_per_core, speed.processor()));
+  return speed;
 }
 
 bool EpochMonitor::has_recovered() const {

@@ -120,12 +120,26 @@ void PeerLinks::record_message(Incarnation sender, const wire::Message& message,
 }
 
 void PeerLinks::record_arrival(Link& link, Seconds now) {
-  const Seconds interval = now - std::exchange(link.last_arrival_time, now);
-  const bool was_interrupted = link.has_received_message && interval > timeouts_.get_max_message_interval();
-  link.interruption_seconds =
-      std::max(0.0, link.interruption_seconds + (was_interrupted ? interval : -kInterruptionDecayRate * interval));
+  const Seconds interval = now - link.last_arrival_time;
+  if (link.has_received_message && interval > timeouts_.get_max_message_interval()) {
+    link.interruption_seconds += interval;
+    link.interruption_end_time = now;
+    if (!has_shared_interruption(link.last_arrival_time, now))
+      link.own_interruption_seconds += std::min(interval, timeouts_.failure);
+  } else {
+    for (Seconds* sum : {&link.interruption_seconds, &link.own_interruption_seconds})
+      *sum = std::max(0.0, *sum - kInterruptionDecayRate * interval);
+  }
+  link.last_arrival_time = now;
   link.has_received_message = true;
   add_contacted_slots(link.slot / CHAR_BIT, 1U << link.slot % CHAR_BIT, now);
+}
+
+bool PeerLinks::has_shared_interruption(Seconds start_time, Seconds now) const {
+  return is_member_majority(std::ranges::count_if(links_ | std::views::values, [&](const Link& link) {
+    return link.interruption_end_time > start_time ||
+           now - link.last_arrival_time > timeouts_.get_max_message_interval();
+  }));
 }
 
 void PeerLinks::record_heartbeat(Link& link, const wire::Heartbeat& heartbeat, Seconds now) {
@@ -163,9 +177,9 @@ bool PeerLinks::is_silent(const Link& link, Seconds now, double timeout_fraction
   const bool has_contact =
       link.has_received_message || (contacted_slots_[link.slot / CHAR_BIT] >> link.slot % CHAR_BIT & 1) != 0;
   const double factor = timeouts_.silence_factor;
-  const bool is_isolated =
-      !has_contact && (now - contact_time_) / timeout_fraction > factor * timeouts_.failure * 2 / 3;
-  return (now - link.last_arrival_time) / timeout_fraction >
+  const bool is_isolated = !has_contact && (now - contact_time_) / timeout_fraction >
+                                               factor * timeouts_.failure * 2 / 3 + timeouts_.scheduling_delay;
+  return (now - link.last_arrival_time) / timeout_fraction - timeouts_.scheduling_delay >
          (is_isolated ? factor * (timeouts_.failure - timeouts_.get_heartbeat_interval())
                       : get_silence_timeout(link, factor * timeouts_.failure));
 }
@@ -218,8 +232,8 @@ bool PeerLinks::has_low_bandwidth(const Link& link, Seconds tolerance) const {
 bool PeerLinks::is_slow(const Link& link, Seconds now, Seconds tolerance) const {
   const Seconds silence = now - link.last_arrival_time + tolerance;
   const bool is_interrupted = link.has_received_message && silence > timeouts_.get_max_message_interval();
-  const bool is_often_interrupted =
-      link.interruption_seconds > 0 && link.interruption_seconds + (is_interrupted ? silence : 0) > timeouts_.failure;
+  const bool is_often_interrupted = link.own_interruption_seconds > 0 &&
+                                    link.own_interruption_seconds + (is_interrupted ? silence : 0) > timeouts_.failure;
   return is_often_interrupted || has_low_bandwidth(link, tolerance);
 }
 

@@ -72,11 +72,14 @@ class PeerLinks {
     bool is_suspected_by_peer = false;
     Seconds last_arrival_time = 0;
     Seconds interruption_seconds = 0;  // A decaying sum of the finished interruptions.
-    Seconds delivery_time = 0;         // When the lowest outstanding message last arrived, or none was outstanding.
-    Seconds delay_time = -HUGE_VAL;    // When an announced message had last been queued for long.
-    Seconds busy_time = 0;             // When the link last had an outstanding message or interruption_seconds.
-    Seconds busy_start_time = 0;       // The first busy_time after a gap of over a failure timeout.
-    Seconds slow_time = -HUGE_VAL;     // When is_slow last held.
+    // The same without those that most links have shared, and with at most a failure timeout for each.
+    Seconds own_interruption_seconds = 0;
+    Seconds interruption_end_time = -HUGE_VAL;
+    Seconds delivery_time = 0;       // When the lowest outstanding message last arrived, or none was outstanding.
+    Seconds delay_time = -HUGE_VAL;  // When an announced message had last been queued for long.
+    Seconds busy_time = 0;           // When the link last had an outstanding message or interruption_seconds.
+    Seconds busy_start_time = 0;     // The first busy_time after a gap of over a failure timeout.
+    Seconds slow_time = -HUGE_VAL;   // When is_slow last held.
     // A bottleneck of the previous epoch stays one until this time, or its first message of this epoch.
     Seconds report_expiry_time = -HUGE_VAL;
     bool peer_has_delayed_links = false;
@@ -91,6 +94,8 @@ class PeerLinks {
   };
 
   void record_arrival(Link& link, Seconds now);
+  // Returns whether the links of most members have been interrupted at some time since `start_time`.
+  [[nodiscard]] bool has_shared_interruption(Seconds start_time, Seconds now) const;
   void record_heartbeat(Link& link, const wire::Heartbeat& heartbeat, Seconds now);
   void add_contacted_slots(size_t byte_index, uint8_t bits, Seconds now);
   [[nodiscard]] bool has_low_bandwidth(const Link& link, Seconds tolerance) const;

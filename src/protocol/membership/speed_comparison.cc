@@ -18,13 +18,6 @@ double compute_min_speed(std::vector<double> speeds) {
   return *median / kToleratedSlowdown;
 }
 
-wire::Speed compute_unshared_speed(wire::Speed speed, double members_per_core) {
-  if (members_per_core == 1) return speed;
-  speed.set_latest(std::min(speed.latest() * members_per_core, speed.processor()));
-  speed.set_recent_peak(std::min(speed.recent_peak() * members_per_core, speed.processor()));
-  return speed;
-}
-
 bool is_slow(const wire::Speed& speed, double min_speed, const Timeouts& timeouts) {
   return speed.recent_peak() != 0 && speed.recent_peak() < min_speed && speed.age_seconds() < timeouts.failure;
 }

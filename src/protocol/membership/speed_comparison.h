@@ -13,7 +13,4 @@ double compute_min_speed(std::vector<double> speeds);
 // True if all of a worker's recent samples are below `min_speed`.
 bool is_slow(const wire::Speed& speed, double min_speed, const Timeouts& timeouts);
 
-// Returns the speed that a member would have if the other members of its host did not take their share of its core.
-wire::Speed compute_unshared_speed(wire::Speed speed, double members_per_core);
-
 }  // namespace exactsplit

@@ -14,8 +14,8 @@ namespace {
 // journal/overload.md has the measurements behind these.
 constexpr uint32_t kMinMembersPerCore = 2;
 constexpr size_t kMinMemberLimit = 4;
-// A member recomputes the state of its rows for each tile, unless that fits in about half of its cache.
-constexpr double kCacheBytesPerRow = 24;
+// A member recomputes the state of its rows for each tile, unless that fits in its cache.
+constexpr double kCacheBytesPerRow = 12;
 // A link is up to four connections, and two heartbeats in each interval.
 constexpr double kMaxLinksPerCore = 512;
 constexpr uint32_t kMinRadix = 4;
