@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "common/release.h"
 #include "common/stopwatch.h"
@@ -79,7 +80,7 @@ class JobEngine::Implementation {
 
   void dispatch_message(ReceivedMessage& received) {
     const std::string job_id = received.message.job_id();
-    if (has_plan_before_restart(received.message) || has_plan_before_departure(received.message)) return;
+    if (has_plan_before_restart(received.message) || has_plan_before_departure(received)) return;
     if (!hosts_.contains(job_id) && is_finished(job_id)) {
       if (received.message.has_heartbeat() || can_create_participant(received.message)) {
         answer_for_finished_job(std::move(received));
@@ -125,7 +126,13 @@ class JobEngine::Implementation {
  private:
   enum class StoredState { kUnknown, kUnfinished, kFinished };
 
-  struct EpochRecord {
+  struct Departure {
+    uint64_t epoch = 0;  // Of a plan without this worker.
+    uint64_t begun_plan_digest = 0;
+    Stopwatch age;
+  };
+
+  struct Restart {
     uint64_t epoch = 0;
     Stopwatch age;
   };
@@ -196,15 +203,20 @@ class JobEngine::Implementation {
     return entry != restarts_by_job_.end() && message.epoch() < entry->second.epoch;
   }
 
-  // A late copy of an old plan would make an evicted worker begin that epoch again, and its peers would answer with
-  // more plans. Epochs repeat after a restore of the store, but a poll then creates the host first.
-  bool has_plan_before_departure(const wire::Message& message) {
-    if ((!message.has_sync() && !message.has_plan_announcement()) || hosts_.contains(message.job_id())) return false;
+  [[nodiscard]] bool is_expired(const Departure& departure) const {
     const Timeouts timeouts{std::chrono::duration<double>(resources.options.failure_timeout).count()};
-    std::erase_if(departures_by_job_,
-                  [&](const auto& entry) { return entry.second.age.get_seconds() > timeouts.get_standby_timeout(); });
+    return departure.age.get_seconds() > timeouts.get_standby_timeout();
+  }
+
+  // A late copy of an old plan would make an evicted worker begin that epoch again, and its peers would answer with
+  // more plans. Epochs repeat after a restore of the store, but a poll then creates the host, and the plan is new.
+  [[nodiscard]] bool has_plan_before_departure(const ReceivedMessage& received) const {
+    const wire::Message& message = received.message;
+    if (!message.has_sync() && !message.has_plan_announcement()) return false;
     const auto entry = departures_by_job_.find(message.job_id());
-    return entry != departures_by_job_.end() && message.epoch() <= entry->second.epoch;
+    if (entry == departures_by_job_.end() || is_expired(entry->second) || message.epoch() > entry->second.epoch)
+      return false;
+    return !hosts_.contains(message.job_id()) || compute_checksum(received.payload) == entry->second.begun_plan_digest;
   }
 
   // The sender is late, or else the store was restored from a backup that lacks the outcome. If the store lacks the
@@ -274,9 +286,13 @@ class JobEngine::Implementation {
     const bool is_active = host.get_status() == Participant::Status::kActive;
     publish_progress(host.get_job_id(), is_active ? host.get_progress() : std::nullopt);
     if (!is_active && host.get_restart_epoch() != 0)
-      restarts_by_job_.try_emplace(host.get_job_id(), EpochRecord{.epoch = host.get_restart_epoch()});
-    if (host.get_status() == Participant::Status::kDetached && host.get_departure_epoch() != 0)
-      departures_by_job_[host.get_job_id()] = {.epoch = host.get_departure_epoch()};
+      restarts_by_job_.try_emplace(host.get_job_id(), Restart{.epoch = host.get_restart_epoch()});
+    if (host.get_status() == Participant::Status::kDetached && host.get_departure_epoch() != 0) {
+      std::erase_if(departures_by_job_, [this](const auto& entry) { return is_expired(entry.second); });
+      Departure& departure = departures_by_job_[host.get_job_id()];
+      const uint64_t digest = host.get_begun_plan_digest();
+      departure = {host.get_departure_epoch(), digest != 0 ? digest : departure.begun_plan_digest};
+    }
     if (!is_active) resources.event_loop.post_event([this] { admit_queued_jobs(); });
     if (host.get_status() == Participant::Status::kDetached && host.needs_adoption())
       adopt_job(host.get_job_id(), /*record_checksum=*/0, /*is_new=*/false);
@@ -320,8 +336,8 @@ class JobEngine::Implementation {
   std::deque<std::string> finished_job_ids_;  // The latest first. Late messages must not revive these jobs.
   std::deque<std::string> resumed_job_ids_;   // Former finished_job_ids_ for which the store had no outcome.
   std::map<std::string, std::vector<ReceivedMessage>> late_messages_;
-  std::map<std::string, EpochRecord> restarts_by_job_;
-  std::map<std::string, EpochRecord> departures_by_job_;
+  std::map<std::string, Restart> restarts_by_job_;
+  std::map<std::string, Departure> departures_by_job_;
   bool is_draining_ = false;
   const int64_t start_time_ms_ = get_unix_time_ms();
   CrashReporter crash_reporter_;

@@ -172,6 +172,7 @@ StepExecutor& JobHost::get_executor() {
 
 void JobHost::perform_action(const BeginEpoch& action) {
   if (action.plan->get_content().job().restart_epoch() != 0) loader_->get_dataset_loader().require_fresh_input();
+  begun_plan_digest_ = action.plan->get_digest();
   progress_.begin_epoch(action);
   error_handler_.get_policy().begin_epoch(action.shards);
   admission_.get_ticket().force_admission(action.plan->get_content().job());

@@ -46,6 +46,8 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   [[nodiscard]] uint64_t get_departure_epoch() const {
     return participant_.is_leaving() && !needs_adoption() ? participant_.get_state().get_epoch() : 0;
   }
+  // Of the last plan with this worker as a member, or 0.
+  [[nodiscard]] uint64_t get_begun_plan_digest() const { return begun_plan_digest_; }
   // Returns nothing if this worker neither plans the job nor is a member.
   [[nodiscard]] std::optional<JobProgress> get_progress() const;
 
@@ -84,6 +86,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   StoreActionRunner store_runner_{context_, error_handler_, admission_, progress_};
 
   PlanPointer checked_plan_;
+  uint64_t begun_plan_digest_ = 0;
   bool is_obsolete_ = false;
   bool is_first_run_ = false;
   double initial_cpu_seconds_ = measure_process().process_cpu_seconds();
