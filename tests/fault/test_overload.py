@@ -29,7 +29,10 @@ def test_default_plan_counts_cores_and_replaces_paused_member(tmp_path):
         member.worker.process.send_signal(signal.SIGCONT)
         assert "worker_count=5" not in cluster.read_logs()
         acceptor.worker.request_document(job_path + "/cancel", {})
-        assert cluster.run_job(Case("synthetic", **create_synthetic_case(100_000, 3)))["state"] == "succeeded"
+        assert (
+            cluster.run_job(Case("synthetic", **create_synthetic_case(100_000, 3, uses_reference=False)))["state"]
+            == "succeeded"
+        )
 
 
 def test_evicted_worker_ignores_late_copy_of_its_plan(tmp_path):
@@ -54,4 +57,7 @@ def test_evicted_worker_ignores_late_copy_of_its_plan(tmp_path):
         time.sleep(1)
         assert member.read_log().count("epoch=1 begins") == 1
         acceptor.worker.request_document(job_path + "/cancel", {})
-        assert cluster.run_job(Case("synthetic", **create_synthetic_case(100_000, 3)))["state"] == "succeeded"
+        assert (
+            cluster.run_job(Case("synthetic", **create_synthetic_case(100_000, 3, uses_reference=False)))["state"]
+            == "succeeded"
+        )
