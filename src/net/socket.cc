@@ -16,8 +16,6 @@ namespace {
 
 constexpr int kBacklog = 65535;  // The kernel reduces it to net.core.somaxconn.
 constexpr char kTlsHandshakeRecordType = 0x16;
-constexpr int kKeepAliveIdleSeconds = 60;
-constexpr int kKeepAliveIntervalSeconds = 10;
 
 // That of a jumbo frame. A full queue drops loopback's segments of 64 KiB until their connections time out.
 constexpr int kMaxSegmentSize = 8960;
@@ -129,8 +127,10 @@ bool is_plaintext_trusted(const TcpSocket& socket, bool requires_tls) {
 void configure_socket(TcpSocket& socket, std::chrono::milliseconds send_timeout) {
   socket.set_option(asio::ip::tcp::no_delay(true));
   socket.set_option(TcpSocket::keep_alive(true));
-  set_tcp_option(socket, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
-  set_tcp_option(socket, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
+  // After `send_timeout` without traffic, one unanswered probe resets the connection. So several must precede it.
+  const auto timeout_seconds = static_cast<int>(std::chrono::ceil<std::chrono::seconds>(send_timeout).count());
+  set_tcp_option(socket, TCP_KEEPIDLE, std::max(1, timeout_seconds / 2));
+  set_tcp_option(socket, TCP_KEEPINTVL, std::max(1, timeout_seconds / 10));
   set_tcp_option(socket, TCP_USER_TIMEOUT, static_cast<int>(send_timeout.count()));
 }
 

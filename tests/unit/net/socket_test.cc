@@ -20,5 +20,18 @@ TEST(SocketTest, LimitsSegmentsOnLoopbackToJumboFrames) {
   }
 }
 
+TEST(SocketTest, SendsSeveralKeepAliveProbesWithinTheTimeout) {
+  asio::io_context context;
+  TcpSocket socket(context, asio::ip::tcp::v4());
+  configure_socket(socket, std::chrono::seconds(30));
+  const auto get_option = [&socket](int option) {
+    int value = 0;
+    socklen_t option_size = sizeof(value);
+    EXPECT_EQ(::getsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, &option_size), 0);
+    return value;
+  };
+  EXPECT_LE(get_option(TCP_KEEPIDLE) + 4 * get_option(TCP_KEEPINTVL), get_option(TCP_USER_TIMEOUT) / 1000);
+}
+
 }  // namespace
 }  // namespace exactsplit
