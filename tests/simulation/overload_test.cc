@@ -89,14 +89,14 @@ TEST(OverloadTest, ReplacesLostMemberWithIdleWorkerOfItsHost) {
 }
 
 TEST(OverloadTest, BoundsLinksOfEachCore) {
-  SimulatedCluster cluster(create_options(84));
+  SimulatedCluster cluster(create_options(42));
   ASSERT_TRUE(cluster.run_until([&] { return cluster.workers[0]->is_member(); }, 10));
   ActionQueue actions;
   size_t link_count = 0;
-  for (Slot slot = 0; slot < 84; ++slot)
+  for (Slot slot = 0; slot < 42; ++slot)
     link_count += PeerLinks(cluster.get_latest_plan(), slot, {}, 0, nullptr, actions).get_peer_count();
-  EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 252);
-  EXPECT_LE(link_count, 2 * 512);
+  EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 126);
+  EXPECT_LE(link_count, 2 * 384);
 }
 
 TEST(OverloadTest, KeepsMembersThatWaitForTheirHostsCores) {

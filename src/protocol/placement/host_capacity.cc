@@ -17,7 +17,7 @@ constexpr size_t kMinMemberLimit = 4;
 // A member recomputes the state of its rows for each tile, unless that fits in its cache.
 constexpr double kCacheBytesPerRow = 12;
 // A link is up to four connections, and two heartbeats in each interval.
-constexpr double kMaxLinksPerCore = 512;
+constexpr double kMaxLinksPerCore = 384;
 constexpr uint32_t kMinRadix = 4;
 
 size_t count_links(uint32_t radix, size_t member_count) {
