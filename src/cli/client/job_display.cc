@@ -51,7 +51,7 @@ std::string describe_job_state(const nlohmann::json& status) {
   return text;
 }
 
-std::string format_timestamp(int64_t unix_time_ms) {
+std::string format_unix_time(int64_t unix_time_ms) {
   return fmt::format("{:%FT%TZ}", std::chrono::sys_seconds(std::chrono::seconds(unix_time_ms / 1000)));
 }
 
@@ -64,7 +64,7 @@ void print_job_status(const nlohmann::json& status, bool prints_json) {
     if (status.contains(key)) print_field(key, status.at(key));
   }
   for (const std::string name : {"submission_time", "completion_time"}) {
-    if (status.contains(name + "_ms")) print_field(name, format_timestamp(status.at(name + "_ms")));
+    if (status.contains(name + "_ms")) print_field(name, format_unix_time(status.at(name + "_ms")));
   }
   const nlohmann::json details = status.value("details", nlohmann::json::object());
   for (const auto& [key, value] : details.items()) print_field(key, value);

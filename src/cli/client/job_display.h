@@ -19,7 +19,7 @@ std::string format_time_left(const nlohmann::json& status);
 std::string describe_job_state(const nlohmann::json& status);
 
 // Returns text such as "2027-01-08T04:01:24Z".
-std::string format_timestamp(int64_t unix_time_ms);
+std::string format_unix_time(int64_t unix_time_ms);
 
 // Prints a status to standard output, as JSON or with one line for each field.
 void print_job_status(const nlohmann::json& status, bool prints_json);

@@ -16,7 +16,7 @@ struct AuditLogOptions {
 // JSON escapes keep users' text from affecting the terminal.
 std::string format_entry(nlohmann::json entry) {
   const std::string name = entry.value("name", "");
-  const std::string columns = fmt::format("{}  {:<16}  {:<12}", format_timestamp(entry.value("time_ms", int64_t{0})),
+  const std::string columns = fmt::format("{}  {:<16}  {:<12}", format_unix_time(entry.value("time_ms", int64_t{0})),
                                           entry.value("event", ""), name.empty() ? "-" : name);
   for (const char* key : {"id", "time_ms", "event", "name"}) entry.erase(key);
   return columns + "  " + entry.dump(-1, ' ', /*ensure_ascii=*/true);

@@ -24,7 +24,7 @@ void list_jobs(const ListOptions& options) {
     const std::string submitter = job.value("submitter", "");
     const uint64_t position = get_progress(job).value("queue_position", uint64_t{0});
     const std::string time_left = format_time_left(job);
-    print_line(fmt::format(kRowFormat, job.value("id", ""), format_timestamp(job.at("submission_time_ms")),
+    print_line(fmt::format(kRowFormat, job.value("id", ""), format_unix_time(job.at("submission_time_ms")),
                            job.value("kind", ""), job.value("priority", "normal"), job.value("state", ""),
                            position == 0 ? "-" : std::to_string(position), time_left.empty() ? "-" : time_left,
                            submitter.empty() ? "-" : submitter, job.value("request_id", nlohmann::json()).dump()));

@@ -38,7 +38,7 @@ void list_manifests(const ManifestOptions& options) {
   const nlohmann::json response = ClusterClient(options.cluster).request_json({.path = "/v1/manifests"});
   if (options.prints_json) return print_json(response);
   for (const nlohmann::json& manifest : response.at("manifests")) {
-    print_line(fmt::format("{}  {}", manifest.value("digest", ""), format_timestamp(manifest.at("creation_time_ms"))));
+    print_line(fmt::format("{}  {}", manifest.value("digest", ""), format_unix_time(manifest.at("creation_time_ms"))));
   }
 }
 

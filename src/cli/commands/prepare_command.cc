@@ -91,7 +91,7 @@ nlohmann::json print_inputs(const PrepareOptions& options, const HttpRequest& re
   for (const nlohmann::json& input : response.at("inputs")) {
     const nlohmann::json& time = input.at("use_time_ms");
     print_line(fmt::format(kRowFormat, input.value("id", ""), format_size(input.at("size_bytes")),
-                           input.value("worker_count", 0), time.is_null() ? "-" : format_timestamp(time.get<int64_t>()),
+                           input.value("worker_count", 0), time.is_null() ? "-" : format_unix_time(time.get<int64_t>()),
                            input.at("input").dump()));
     for (const nlohmann::json& output : input.at("outputs"))
       print_line(
