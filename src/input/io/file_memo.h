@@ -58,8 +58,9 @@ class FileMemo {
   }
 
  private:
-  // For strings, that is about one entry for each file that a job can have, because a digest's miss reads a whole file.
-  static constexpr uint64_t kLimitBytesPerEntry = uint64_t{std::is_same_v<Value, std::string> ? 8 : 64} << 10;
+  // For digests and checksums, that is about one entry for each file that a job can have, because each open needs one.
+  static constexpr uint64_t kLimitBytesPerEntry =
+      uint64_t{std::is_same_v<Value, std::string> || std::is_integral_v<Value> ? 8 : 64} << 10;
 
   struct Entry {
     std::mutex mutex;

@@ -110,6 +110,17 @@ std::optional<std::vector<ParquetFooter>> decode_footers(ByteView bytes) {
   return footers;
 }
 
+Bytes encode_footer(const ParquetFooter& footer, const ParquetFooter& reference) {
+  ByteWriter writer;
+  write_footer(footer, &reference, writer);
+  return writer.take_bytes();
+}
+
+ParquetFooter decode_footer(ByteView bytes, const ParquetFooter& reference) {
+  ByteReader reader(bytes);
+  return read_footer(&reference, reader);
+}
+
 std::optional<std::vector<ParquetFooter>> load_footer_batch(Store& store, const std::string& key, size_t file_count) {
   try {
     auto footers = decode_footers(store.get_without_barrier(key).value_or(""));

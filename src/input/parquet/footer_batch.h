@@ -35,6 +35,10 @@ Bytes encode_footers(std::span<const ParquetFooter> footers);
 // Returns nothing unless `bytes` is a result of encode_footers.
 std::optional<std::vector<ParquetFooter>> decode_footers(ByteView bytes);
 
+// The same for one footer, without its schema if `reference` has the same. Decoding throws kInternal for other bytes.
+Bytes encode_footer(const ParquetFooter& footer, const ParquetFooter& reference);
+ParquetFooter decode_footer(ByteView bytes, const ParquetFooter& reference);
+
 // Returns nothing if the batch is absent or corrupt. Throws kUnavailable for an outage of the store.
 std::optional<std::vector<ParquetFooter>> load_footer_batch(Store& store, const std::string& key, size_t file_count);
 

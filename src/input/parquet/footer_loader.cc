@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/canonical_json.h"
 #include "common/io_task_runner.h"
 #include "common/reading_scope.h"
 #include "input/parquet/footer_batch.h"
@@ -9,6 +10,8 @@
 
 namespace exactsplit {
 namespace {
+
+std::atomic<uint64_t> created_loader_count = 0;
 
 bool has_stored_batches(const PinnedFiles& files) {
   const Inventory& inventory = files.get_inventory();
@@ -42,10 +45,58 @@ FooterLoader::FooterLoader(PinnedFiles& files, JobCache& cache)
       batch_ends_(list_batch_ends(files)),
       has_batch_failed_(batch_ends_.size()),
       batches_(batch_ends_.size()),
-      footers_(
-          "parquet-footer", files, cache,
-          [](const InputFile&, const FileReader& reader) { return read_parquet_footer(reader, FooterCaching::kFind); },
-          std::bind_front(&FooterLoader::find_batched_footer, this)) {}
+      spill_id_(++created_loader_count),
+      is_object_(files.get_inventory().files.size()),
+      footers_("parquet-footer", files, cache, std::bind_front(&FooterLoader::load_footer, this),
+               [this](size_t file_index) {
+                 std::shared_ptr<const ParquetFooter> footer = find_batched_footer(file_index);
+                 return footer ? footer : find_partial_footer(file_index);
+               }) {}
+
+bool FooterLoader::has_room_for_objects() const { return object_bytes_ <= cache_.get_capacity_bytes() / 3; }
+
+ParquetFooter FooterLoader::load_footer(const InputFile& file, const FileReader& reader) {
+  // A narrow footer is read again as fast as its page on disk, whose entry would take as much memory as the footer.
+  constexpr size_t kMinSpilledChunkCount = 128;
+  ParquetFooter footer = read_parquet_footer(reader, FooterCaching::kFind);
+  if (footer.chunks.get_chunk_count() >= kMinSpilledChunkCount) object_bytes_ += footer.estimate_memory_bytes();
+  is_object_[&file - files_.get_inventory().files.data()] = has_room_for_objects();
+  return footer;
+}
+
+// Further whole footers would displace the rows' state, and then each other, so that each column would read them again.
+std::shared_ptr<const ParquetFooter> FooterLoader::find_partial_footer(size_t file_index) {
+  if (has_room_for_objects() || is_object_[file_index]) return nullptr;
+  const CacheKey key{fmt::format("partial-footer/{}/{}", spill_id_, file_index), CacheScope::kJob};
+  return cache_.find_or_create_object<const ParquetFooter>(key, [&] {
+    const auto footer = std::make_shared<ParquetFooter>(load_spilled_footer(file_index));
+    const auto load_chunks = [this, file_index, checksum = footer->checksum] {
+      const ParquetFooter whole_footer = load_spilled_footer(file_index);
+      if (whole_footer.checksum != checksum) {
+        throw_unavailable("cannot read file {}: two reads of its footer differ",
+                          quote_text(files_.get_inventory().files[file_index].uri));
+      }
+      return whole_footer.chunks;
+    };
+    footer->chunks = ChunkTable::create_partial_table(footer->chunks, footer->schema->types.size(), load_chunks);
+    return SizedObject<const ParquetFooter>{footer, footer->estimate_memory_bytes()};
+  });
+}
+
+ParquetFooter FooterLoader::load_spilled_footer(size_t file_index) {
+  const CacheKey key{fmt::format("spilled-footer/{}/{}", spill_id_, file_index), CacheScope::kJob};
+  if (const SharedBuffer spilled = cache_.find_buffer(key))
+    return decode_footer({spilled->get_span<char>().data(), spilled->size()}, reference_);
+  ParquetFooter footer;
+  files_.read_file(file_index,
+                   [&](const FileReader& reader) { footer = read_parquet_footer(reader, FooterCaching::kFind); });
+  std::call_once(reference_flag_, [&] { reference_.schema = footer.schema; });
+  const Bytes bytes = encode_footer(footer, reference_);
+  Buffer buffer = cache_.allocate_buffer(bytes.size());
+  std::ranges::copy(bytes, buffer.get_span<char>().data());
+  cache_.insert_buffer(key, std::move(buffer), SpillPolicy::kAlways);
+  return footer;
+}
 
 bool FooterLoader::is_loaded_with_previous(size_t file_index) const {
   return !stores_batches_ && !batch_ends_.empty() && !has_large_footers_ && file_index > 0 &&

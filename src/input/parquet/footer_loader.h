@@ -12,7 +12,8 @@ namespace exactsplit {
 
 // A job's access to the footers of its files. They come from the worker's cache, a batch in the store (footer_batch.h),
 // or the file. It stores the batches that are absent. Very many narrow files also form batches, only in the cache,
-// whose entries cost more than such a footer. Thread-safe.
+// whose entries cost more than such a footer. Other footers beyond a third of the cache are spilled, and memory holds
+// only a partial ChunkTable of each, which must not outlive the loader. Thread-safe.
 class FooterLoader {
  public:
   // The arguments must outlive the loader.
@@ -38,6 +39,12 @@ class FooterLoader {
   std::optional<Batch> load_batch(const std::string& key, Range file_indices);
   std::optional<Batch> read_batch(Range file_indices);
 
+  // Returns null if the whole footer is to be cached as an object.
+  std::shared_ptr<const ParquetFooter> find_partial_footer(size_t file_index);
+  ParquetFooter load_spilled_footer(size_t file_index);
+  ParquetFooter load_footer(const InputFile& file, const FileReader& reader);
+  [[nodiscard]] bool has_room_for_objects() const;
+
   void keep_recent_batch(std::shared_ptr<const Batch> batch);
 
   PinnedFiles& files_;
@@ -52,6 +59,11 @@ class FooterLoader {
   std::mutex recent_mutex_;
   std::atomic<bool> is_store_unavailable_ = false;
   std::atomic<bool> has_large_footers_ = false;
+  const uint64_t spill_id_;                 // Spilled footers depend on reference_.
+  std::atomic<uint64_t> object_bytes_ = 0;  // Of the wide footers that were loaded as objects, repeated loads included.
+  std::vector<std::atomic<bool>> is_object_;  // For each file: whether there was room at its last load.
+  std::once_flag reference_flag_;
+  ParquetFooter reference_;  // Set under reference_flag_. Has only the schema that spilled footers omit.
   FileObjectCache<ParquetFooter> footers_;
 };
 

@@ -36,6 +36,26 @@ TEST(ChunkTableTest, ReturnsRandomChunks) {
   for (size_t index = 0; index < chunks.size(); ++index) EXPECT_EQ(table.get_chunk(index), chunks[index]);
 }
 
+TEST(ChunkTableTest, PartialTableReturnsAllChunksAndLoadsOnceForEachRunOfColumns) {
+  constexpr size_t kColumnCount = 1000;
+  constexpr size_t kGroupCount = 3;
+  std::vector<ParquetChunk> chunks;
+  for (uint64_t index = 0; index < kColumnCount * kGroupCount; ++index) chunks.push_back({{index * 9, index * 9 + 7}});
+  const ChunkTable table(chunks);
+  size_t load_count = 0;
+  const ChunkTable partial_table = ChunkTable::create_partial_table(table, kColumnCount, [&] {
+    ++load_count;
+    return ChunkTable(chunks);
+  });
+  EXPECT_LT(partial_table.estimate_memory_bytes(), table.estimate_memory_bytes() / 8);
+  for (size_t column_index = 0; column_index < kColumnCount; ++column_index) {
+    for (size_t index = column_index; index < chunks.size(); index += kColumnCount)
+      EXPECT_EQ(partial_table.get_chunk(index), chunks[index]);
+  }
+  EXPECT_EQ(load_count, kColumnCount / 32);
+  for (size_t index = 0; index < chunks.size(); index += 97) EXPECT_EQ(partial_table.get_chunk(index), chunks[index]);
+}
+
 TEST(FooterBatchTest, DecodesFootersOfTwoSchemasAndNoTruncatedOne) {
   parquet::WriterProperties::Builder builder;
   const Bytes first_file = encode_file(&builder);
