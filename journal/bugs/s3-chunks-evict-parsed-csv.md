@@ -15,5 +15,5 @@ found room in memory and was not spilled either. With 64 MiB, no chunk fits.
 
 **Cost.** While running jobs fill the cache, an object is fetched for each pass over it: two to inspect a gzip object, and two for the job.
 
-**Limit.** If parsed blocks fit neither in memory nor within `--disk-limit`, they are still parsed for each column. With 64 MiB and
-30 MiB of disk, this job was 59% done after 60 s. With 70 MiB of disk, it took 8 s.
+**Limit.** If parsed blocks fit neither in memory nor within `--disk-limit`, the job is [now refused](csv-parsed-for-each-column.md). With 64 MiB and
+30 MiB of disk, this job had been 59% done after 60 s. With 70 MiB of disk, it took 8 s.

@@ -5,11 +5,13 @@
 #include <set>
 #include <utility>
 
+#include "cache/page_pool.h"
 #include "common/canonical_json.h"
 #include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "input/cells/formatted_number.h"
 #include "input/csv/csv_header.h"
+#include "input/csv/temporary_file_pool.h"
 #include "input/inventory/inspection_reservation.h"
 #include "input/paths/file_uri.h"
 #include "model/reader_rules.h"
@@ -60,8 +62,8 @@ CsvSource::CsvSource(PinnedFiles& files, ReadPipeline& pipeline, const Job& job,
       blocks_(list_blocks(files.get_inventory())),
       headers_("csv-header", files, cache, load_header),
       block_claims_(blocks_.size()),
-      block_mutexes_(blocks_.size()),
-      was_block_parsed_(blocks_.size()) {
+      block_states_(blocks_.size()),
+      limits_parses_(!job.input.is_replay_before_release_07()) {
   if (blocks_.empty()) return;
   columns_ = list_columns(job, settings_);
   ByteWriter identity;
@@ -116,7 +118,7 @@ void CsvSource::prefetch_blocks(std::span<const FileSlice> slices) {
   if (block_indices.empty()) return;
   plan_blocks(block_indices);
   block_claims_.process_unclaimed(block_indices, task_runner_, [this](size_t block_index) {
-    if (!cache_.contains_entry(create_key(block_index, 0)) && can_keep_block(blocks_[block_index]))
+    if (!cache_.contains_entry(create_key(block_index, 0)) && can_keep_block(blocks_[block_index], columns_.size()))
       load_group(block_index, 0);
     take_planned_read(blocks_[block_index]);
   });
@@ -219,8 +221,8 @@ CacheKey CsvSource::create_key(size_t block_index, size_t group_index) const {
                       group_index)};
 }
 
-bool CsvSource::can_keep_block(const Block& block) const {
-  const uint64_t size_bytes = block.rows.size() * columns_.size() * sizeof(double);
+bool CsvSource::can_keep_block(const Block& block, size_t column_count) const {
+  const uint64_t size_bytes = block.rows.size() * column_count * sizeof(double);
   return cache_.can_keep_in_memory(size_bytes) || cache_.can_keep_on_disk(size_bytes);
 }
 
@@ -252,6 +254,38 @@ std::vector<Bytes> CsvSource::parse_block(const Block& block, std::span<const Co
   return encoded_columns;
 }
 
+void CsvSource::record_parse(size_t block_index, size_t column_count) {
+  constexpr uint64_t kMaxRepetitionCount = 6;
+  // Fewer repeated bytes take about a second, and fewer columns bound the parses of a pass by themselves.
+  constexpr uint64_t kMinRefusedBytes = 128 * kMebibyte;
+  constexpr size_t kMinRefusedColumnCount = 16;
+  // For the parsed value, the rounding of its group to pages, and its bin.
+  constexpr uint64_t kDiskBytesPerCell = 11;
+  const Block& block = blocks_[block_index];
+  if (uint32_t& recorded_count = block_states_[block_index].recorded_column_count; column_count > recorded_count) {
+    if (recorded_count == 0) {
+      distinct_bytes_ += block.bytes.size();
+      // Text columns and decompressed content each take at most the block's size.
+      required_disk_bytes_ += round_up_to_pages(2 * block.bytes.size());
+    }
+    required_disk_bytes_ +=
+        block.rows.size() * (column_count - std::exchange(recorded_count, column_count)) * kDiskBytesPerCell;
+    return;
+  }
+  const uint64_t repeated_bytes = repeated_bytes_ += block.bytes.size();
+  // With a sufficient limit, other jobs have taken the room, and will return it.
+  if (!limits_parses_ || column_count < kMinRefusedColumnCount ||
+      repeated_bytes <= std::max(kMaxRepetitionCount * distinct_bytes_, kMinRefusedBytes) ||
+      required_disk_bytes_ <= TemporaryFilePool::get_instance().get_disk_limit())
+    return;
+  throw_refused(
+      "cannot run the job within the workers' disk space: each of its {} CSV columns would read the files again, "
+      "because "
+      "the parsed columns do not fit; it may need --disk-limit {}MiB on each worker; raise that, add workers, use "
+      "fewer features, or convert the files to Parquet",
+      column_count, required_disk_bytes_ / kMebibyte / 4 * 5 + 8);
+}
+
 // The result holds the 64-bit offset of each column, and then the columns at multiples of 8 bytes.
 Buffer CsvSource::pack_group(std::span<const Bytes> encoded_columns) {
   std::vector<uint64_t> offsets = {encoded_columns.size() * sizeof(uint64_t)};
@@ -265,25 +299,44 @@ Buffer CsvSource::pack_group(std::span<const Bytes> encoded_columns) {
 }
 
 SharedBuffer CsvSource::load_field_group(size_t block_index, size_t group_index) {
+  // A job that needs more parses reads most fields. A policy's few features need fewer.
+  constexpr uint32_t kMaxGroupParseCount = 4;
+  constexpr uint32_t kMaxUnrecordedParseCount = 32;
   const Block& block = blocks_[block_index];
-  const CacheKey key{fmt::format("{:.36}/{:.32}/{}/fields-{}", key_prefix_, files_.get_identity(block.file_index),
-                                 block.rows.begin, group_index)};
+  const auto create_field_key = [&](size_t index) {
+    return CacheKey{fmt::format("{:.36}/{:.32}/{}/fields-{}", key_prefix_, files_.get_identity(block.file_index),
+                                block.rows.begin, index)};
+  };
+  const CacheKey key = create_field_key(group_index);
   if (SharedBuffer group = cache_.find_buffer(key)) return group;
-  const std::lock_guard lock(block_mutexes_[block_index]);
+  BlockState& state = block_states_[block_index];
+  const std::lock_guard lock(state.mutex);
   if (SharedBuffer group = cache_.find_buffer(key)) return group;
 
   const std::shared_ptr<const FileHeader> header = headers_.get_object(block.file_index);
+  const std::vector<std::string>& names = header->names.get_names();
+  if (++state.field_parse_count > kMaxUnrecordedParseCount) record_parse(block_index, names.size());
+  Range fields{group_index * kFieldGroupSize, std::min((group_index + 1) * kFieldGroupSize, names.size())};
+  if (state.field_parse_count > kMaxGroupParseCount && can_keep_block(block, names.size())) fields = {0, names.size()};
   std::vector<Column> columns;
-  for (const std::string& name :
-       header->names.get_names() | std::views::drop(group_index * kFieldGroupSize) | std::views::take(kFieldGroupSize))
-    columns.push_back({name, /*is_numeric=*/true});
-  return cache_.insert_buffer(key, pack_group(parse_block(block, columns)), SpillPolicy::kAllowed);
+  for (size_t index = fields.begin; index < fields.end; ++index) columns.push_back({names[index], /*is_numeric=*/true});
+  const std::vector<Bytes> encoded_columns = parse_block(block, columns);
+  SharedBuffer requested_group;
+  for (size_t offset = 0; offset < columns.size(); offset += kFieldGroupSize) {
+    const size_t index = (fields.begin + offset) / kFieldGroupSize;
+    const auto group_columns =
+        std::span(encoded_columns).subspan(offset, std::min(kFieldGroupSize, columns.size() - offset));
+    SharedBuffer group =
+        cache_.insert_buffer(create_field_key(index), pack_group(group_columns), SpillPolicy::kAllowed);
+    if (index == group_index) requested_group = std::move(group);
+  }
+  return requested_group;
 }
 
 SharedBuffer CsvSource::load_group(size_t block_index, size_t group_index) {
   const CacheKey key = create_key(block_index, group_index);
   if (SharedBuffer group = cache_.find_buffer(key)) return group;
-  const std::lock_guard lock(block_mutexes_[block_index]);
+  const std::lock_guard lock(block_states_[block_index].mutex);
   if (SharedBuffer group = cache_.find_buffer(key)) return group;
 
   const Block& block = blocks_[block_index];
@@ -297,14 +350,15 @@ SharedBuffer CsvSource::load_group(size_t block_index, size_t group_index) {
   const bool is_tiny = file.size_bytes <= kMaxUnspilledFileBytes && block.bytes.size() <= kMaxUnspilledFileBytes &&
                        !file.uri.starts_with(kS3Scheme);
   const auto limit_policy = [&](SpillPolicy policy) { return is_tiny ? SpillPolicy::kNever : policy; };
-  if (!can_keep_block(block)) {
+  if (!is_tiny) record_parse(block_index, columns_.size());
+  if (!can_keep_block(block, columns_.size())) {
     return cache_.insert_buffer(key, pack_group(parse_block(block, select_group(columns_, group_index))),
                                 limit_policy(SpillPolicy::kAllowed));
   }
   const std::vector<Bytes> encoded_columns = parse_block(block, columns_);
   // A second parse shows that groups were evicted without being spilled, which would recur for each column.
   const SpillPolicy spill_policy =
-      std::exchange(was_block_parsed_[block_index], 1) != 0 ? SpillPolicy::kAlways : SpillPolicy::kAllowed;
+      std::exchange(block_states_[block_index].was_parsed, true) ? SpillPolicy::kAlways : SpillPolicy::kAllowed;
   SharedBuffer requested_group;
   for (size_t index = 0; index * group_size < columns_.size(); ++index) {
     SharedBuffer group = cache_.insert_buffer(

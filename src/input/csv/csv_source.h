@@ -51,6 +51,13 @@ class CsvSource final : public ColumnSource {
     Range rows;  // Not empty. Counted from the file's first row.
   };
 
+  struct BlockState {
+    std::mutex mutex;         // Held while the block is parsed. Guards the other members.
+    bool was_parsed = false;  // For all of the job's columns.
+    uint32_t field_parse_count = 0;
+    uint32_t recorded_column_count = 0;  // The greatest argument of record_parse.
+  };
+
   static FileHeader load_header(const InputFile& file, const FileReader& reader);
   static std::vector<Column> list_columns(const Job& job, const Settings& settings);
   static std::vector<Block> list_blocks(const Inventory& inventory);
@@ -60,11 +67,13 @@ class CsvSource final : public ColumnSource {
   // Returns the indices of the blocks from the start of `first` to the end of `last`.
   [[nodiscard]] Range find_blocks(const FileSlice& first, const FileSlice& last) const;
   [[nodiscard]] CacheKey create_key(size_t block_index, size_t group_index) const;
-  [[nodiscard]] bool can_keep_block(const Block& block) const;
+  [[nodiscard]] bool can_keep_block(const Block& block, size_t column_count) const;
   void plan_blocks(Range block_indices);
   // Returns null unless the block's read is planned.
   std::unique_ptr<ReadPipeline::Read> take_planned_read(const Block& block);
   std::vector<Bytes> parse_block(const Block& block, std::span<const Column> columns);
+  // Throws kRefused if blocks are parsed again and again, because --disk-limit is too low. Requires the block's mutex.
+  void record_parse(size_t block_index, size_t column_count);
   Buffer pack_group(std::span<const Bytes> encoded_columns);
   SharedBuffer load_group(size_t block_index, size_t group_index);
   // Returns kFieldGroupSize consecutive fields of the block as numbers, whether or not they are the job's columns.
@@ -80,8 +89,11 @@ class CsvSource final : public ColumnSource {
   std::string key_prefix_;
   FileObjectCache<FileHeader> headers_;
   WorkClaims block_claims_;
-  std::vector<std::mutex> block_mutexes_;  // Held while the block is parsed.
-  std::vector<uint8_t> was_block_parsed_;  // Each element requires its block's mutex.
+  std::vector<BlockState> block_states_;
+  const bool limits_parses_;
+  std::atomic<uint64_t> distinct_bytes_ = 0;       // Of the blocks that have been parsed.
+  std::atomic<uint64_t> repeated_bytes_ = 0;       // Of their later parses.
+  std::atomic<uint64_t> required_disk_bytes_ = 0;  // For those blocks.
   std::mutex planning_mutex_;
   RangeSet planned_blocks_;
   std::map<const Block*, std::unique_ptr<ReadPipeline::Read>> planned_reads_;
