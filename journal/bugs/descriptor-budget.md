@@ -52,7 +52,7 @@ The disk limit [has since become a hard one](disk-limit-exceeded.md).
 
 **Cost.** The share still bounds the store's request rate, and a renewal still waits for one request to end.
 
-## Open: stalled reads hold the input's S3 connections
+## Stalled reads held the input's S3 connections
 
 **Found by** the same tester (`stalled_input_holds_s3_connections`), also as a regression of that share.
 
@@ -60,7 +60,9 @@ The disk limit [has since become a hard one](disk-limit-exceeded.md).
 
 **Cause.** One inventory takes all 32 handles, each for the stall timeout of 10 s, and its retries take them again.
 
-**Not fixed.** Three designs were rejected without a trial. Order of arrival would put each read of the other job behind all stalled ones. Further
-handles would exceed the share. A share for each job needs the job's identity in the S3 client, and slows a job that runs alone.
+**Fix.** A request takes a `ConnectionPermit` for its job, which holds at most three quarters of the connections that other jobs have left, and always one.
+Order of arrival would put each read of the other job behind all stalled ones, and further handles would exceed the share.
 
-**Test.** `test_stalled_s3_reads_leave_connections_for_other_jobs`, which is expected to fail.
+**Test.** `test_stalled_s3_reads_leave_connections_for_other_jobs`.
+
+**Cost.** A job that runs alone has 24 of 32 connections. Four stalled jobs can still take them all, and listings take no permit.

@@ -10,6 +10,7 @@
 #include "common/canonical_json.h"
 #include "common/hash.h"
 #include "input/io/cache_generation.h"
+#include "input/io/connection_share.h"
 #include "input/io/direct_read.h"
 #include "input/io/file_operation.h"
 #include "input/io/input_path.h"
@@ -72,6 +73,7 @@ FileStatus fetch_posix_status(const std::string& uri, const std::filesystem::pat
 FileStatus fetch_object_status(const InputStorage& storage, const std::string& uri) {
   constexpr int kMaxRequestCount = 3;
   const S3Location location = parse_s3_uri(uri);
+  const ConnectionPermit permit;
   for (int request_count = 1;; ++request_count) {
     const std::optional<S3ObjectInfo> object = storage.get_s3_client().head_object(location);
     if (!object) throw_absent_object(storage, uri, location);
@@ -163,10 +165,15 @@ class S3ObjectReader final : public FileReader {
                                  std::bind_front(&S3ObjectReader::fetch_range, this));
   }
 
-  void fetch_range(uint64_t offset, std::span<char> destination) const {
+  [[nodiscard]] bool try_request_range(uint64_t offset, std::span<char> destination) const {
     const std::string etag = is_provisional_version(get_version()) ? "" : get_version();
-    if (!storage_.get_s3_client().read_range(location_, etag, offset, destination,
-                                             [&] { count_request(destination.size()); })) {
+    const ConnectionPermit permit;
+    return storage_.get_s3_client().read_range(location_, etag, offset, destination,
+                                               [&] { count_request(destination.size()); });
+  }
+
+  void fetch_range(uint64_t offset, std::span<char> destination) const {
+    if (!try_request_range(offset, destination)) {
       check_same_version(get_uri(), fetch_file_status(get_uri(), storage_).version, get_version());
       throw_unreachable(get_uri(), EAGAIN);
     }

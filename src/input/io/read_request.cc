@@ -1,6 +1,7 @@
 #include "input/io/read_request.h"
 
 #include "cache/page_pool.h"
+#include "input/io/connection_share.h"
 
 namespace exactsplit {
 namespace {
@@ -26,7 +27,8 @@ std::shared_ptr<ReadRequest> ReadRequest::start_request(std::shared_ptr<const Fi
                                                         JobCache& cache, std::shared_ptr<void> charge) {
   std::shared_ptr<ReadRequest> request(new ReadRequest(std::move(reader), bytes, cache, std::move(charge)));
   for (size_t part_index = 0; part_index < request->parts_.size(); ++part_index) {
-    cache.run_in_background([weak_request = std::weak_ptr(request), part_index] {
+    cache.run_in_background([weak_request = std::weak_ptr(request), part_index, owner = get_connection_owner()] {
+      const ConnectionOwnerScope scope(owner);
       try {
         if (const auto queued_request = weak_request.lock()) queued_request->complete_part(part_index);
       } catch (const std::exception&) {
