@@ -637,7 +637,15 @@ PlannedReads Dataset::prefetch_chunks(std::span<const std::string> column_names,
   for (const RowRange rows : chunks) {
     for (const std::string& name : column_names) reads.push_back({name, rows});
   }
-  return prefetch_reads(reads);
+  if (!is_remote() || column_names.size() < 2) return prefetch_reads(reads);
+  ColumnPass pass{.column_names = {column_names.begin(), column_names.end()}};
+  for (const RowRange rows : chunks) pass.interleaved_row_count = std::max(pass.interleaved_row_count, rows.size());
+  const std::shared_ptr<ReadAhead> read_ahead =
+      get_read_pipeline().create_read_ahead({column_names.begin(), column_names.end()});
+  const ReadAhead::PassScope scope(*read_ahead, pass);
+  PlannedReads planned_reads = prefetch_reads(reads);
+  planned_reads.registrations.push_back(read_ahead);
+  return planned_reads;
 }
 
 bool Dataset::needs_fetch(const ColumnReads& reads) const {

@@ -1,6 +1,8 @@
-"""Known bugs: input that exceeds the caches is read again for each column, or in one request for each."""
+"""Input that exceeds the caches is not read again for each column, nor in one request for each."""
 
+import itertools
 import json
+import re
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +13,7 @@ import pytest
 from deployment import Deployment, replace_input
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET
+from support.jobs import create_job, create_table
 from support.program import wait_until
 from worker_usage import has_job_ended
 
@@ -57,7 +60,6 @@ def record_response_sizes(proxy):
     return sizes
 
 
-@pytest.mark.xfail(strict=True, reason="a block is parsed for one group of columns, and the others are discarded")
 def test_csv_beyond_memory_and_disk_is_read_few_times(tmp_path):
     path, job = write_csv_job(tmp_path)
     with Deployment(tmp_path) as deployment:
@@ -66,7 +68,34 @@ def test_csv_beyond_memory_and_disk_is_read_few_times(tmp_path):
         assert read_count <= MAX_CSV_READ_COUNT
 
 
-@pytest.mark.xfail(strict=True, reason="each parse of a block downloads it again")
+def test_disk_limit_that_csv_refusal_names_suffices(tmp_path):
+    path, job = write_csv_job(tmp_path)
+    with Deployment(tmp_path) as deployment:
+        worker = start_small_worker(deployment, *SMALL_DISK)
+        option = re.search(
+            r"(--disk-limit) (\d+MiB)", worker.wait_for_outcome(worker.submit_job(job))["error"]
+        ).groups()
+        worker.stop_process()
+        worker = start_small_worker(deployment, *option)
+        assert 0 < count_read_bytes(worker, worker.submit_job(job)) < 2 * path.stat().st_size
+
+
+def test_evaluation_parses_unused_csv_columns_few_times(tmp_path):
+    row_count, random = 400, np.random.default_rng(1)
+    table = create_table(row_count, **{f"u{index}": random.integers(0, 2, row_count) for index in range(1500)})
+    pyarrow.csv.write_csv(table, path := tmp_path / "rows.csv")
+    pq.write_table(create_table(row_count, 1), tmp_path / "training.parquet")
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        policy = worker.run_job(create_job(input={"paths": [str(tmp_path / "training.parquet")]}))
+        (tmp_path / "policy.json").write_bytes(policy)
+        earlier_outcomes = set((deployment.store / "outcomes").iterdir())
+        deployment.read_output("evaluate", tmp_path / "policy.json", path, "--cluster", worker.address)
+        outcomes = set((deployment.store / "outcomes").iterdir()) - earlier_outcomes
+        read_bytes = sum(count_read_bytes(worker, f"/v1/jobs/{outcome.name}") for outcome in outcomes)
+        assert 0 < read_bytes <= MAX_CSV_READ_COUNT * path.stat().st_size
+
+
 def test_csv_object_beyond_memory_and_disk_is_downloaded_few_times(tmp_path):
     path, job = write_csv_job(tmp_path)
     with run_fault_proxy(tmp_path, uses_tls=True) as proxy, Deployment(tmp_path, None, proxy.variables) as deployment:
@@ -81,7 +110,6 @@ def test_csv_object_beyond_memory_and_disk_is_downloaded_few_times(tmp_path):
         assert count_read_bytes(worker, job_path) <= max_bytes
 
 
-@pytest.mark.xfail(strict=True, reason="only the footers of shared files are stored")
 def test_footers_of_local_files_beyond_cache_are_read_few_times(tmp_path):
     file_count, placeholder = 1200, b"value_xxxx"
     columns = {f"x{index}": [0.5, 1.5] for index in range(1000)}
@@ -92,7 +120,7 @@ def test_footers_of_local_files_beyond_cache_are_read_few_times(tmp_path):
     for index in range(file_count):
         (tmp_path / f"data/{index}.parquet").write_bytes(content.replace(placeholder, b"value_%04d" % index))
     job = {"input": {"paths": ["local://"], "expected_row_count": 2 * file_count}, "label": {"column": "y"}}
-    job |= {"features": list(columns)[:6], "tree": {"max_depth": 1}}
+    job |= {"features": list(columns)[::170], "tree": {"max_depth": 1}}
     with Deployment(tmp_path) as deployment:
         worker = start_small_worker(deployment, "--data-directory", tmp_path / "data")
         job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
@@ -100,9 +128,19 @@ def test_footers_of_local_files_beyond_cache_are_read_few_times(tmp_path):
         assert read_count <= 4
 
 
-@pytest.mark.xfail(strict=False, reason="only a search reads stripe by stripe")
-@pytest.mark.parametrize(("command", "limit_mib"), [("prepare", 64), ("manifest freeze", 64), ("evaluate", 112)])
-def test_requests_for_each_object_do_not_grow_with_object_count(tmp_path, command, limit_mib):
+@pytest.mark.parametrize(
+    ("command", "limit_mib", "disk_limit"),
+    [
+        ("prepare", 64, "1GiB"),
+        ("manifest freeze", 64, "1GiB"),
+        ("evaluate", 112, "1GiB"),
+        ("init", 112, "1GiB"),
+        pytest.param(
+            "manifest freeze", 64, "0", marks=pytest.mark.xfail(strict=True, reason="windows need disk space")
+        ),
+    ],
+)
+def test_requests_for_each_object_do_not_grow_with_object_count(tmp_path, command, limit_mib, disk_limit):
     file_counts = (4, 48)
     with run_fault_proxy(tmp_path, uses_tls=True) as proxy, Deployment(tmp_path, None, proxy.variables) as deployment:
         job = deployment.generate_job("--files", file_counts[1], row_count=4000 * file_counts[1], feature_count=64)
@@ -121,9 +159,39 @@ def test_requests_for_each_object_do_not_grow_with_object_count(tmp_path, comman
             uri = f"s3://{BUCKET}/files{file_count}"
             (job_path := tmp_path / "job.json").write_text(json.dumps(job | {"input": {"paths": [uri]}}))
             worker.stop_process()
-            worker = start_small_worker(deployment, limit_mib=limit_mib)
-            arguments = [policy_path, uri] if command == "evaluate" else [job_path]
+            worker = start_small_worker(deployment, "--disk-limit", disk_limit, limit_mib=limit_mib)
+            init_arguments = [uri, "--label", job["label"]["column"], "--treatment", job["treatment"]["column"]]
+            init_arguments += ["--control", "control", "--output", tmp_path / f"draft{file_count}.json"]
+            arguments = {"evaluate": [policy_path, uri], "init": init_arguments}.get(command, [job_path])
             sizes.clear()
             deployment.read_output(*command.split(), *arguments, "--cluster", worker.address)
             request_counts.append(len(sizes) / file_count)
         assert request_counts[1] <= 2 * request_counts[0]
+
+
+@pytest.mark.parametrize(("disk_limit", "has_faults"), [("1GiB", True), ("6MiB", False)], ids=["faults", "small_disk"])
+def test_search_through_windows_equals_search_of_files(tmp_path, disk_limit, has_faults):
+    """The small disk holds neither the input nor its blocks. The faults end every third request of a window."""
+    file_count, feature_count = 24, 128
+    with run_fault_proxy(tmp_path, uses_tls=True) as proxy, Deployment(tmp_path, None, proxy.variables) as deployment:
+        job = deployment.generate_job("--files", file_count, row_count=3000 * file_count, feature_count=feature_count)
+        job |= {"max_bins": 256, "tree": {"max_depth": 1}}
+        worker = deployment.start_worker()
+        expected_policy = worker.run_job(job)
+        worker.stop_process()
+        for path in Path(job["input"]["paths"][0]).iterdir():
+            proxy.put_object(f"files/{path.name}", path.read_bytes())
+        window_counter = itertools.count()
+
+        def serve_request(handler):
+            response = handler.fetch_response()
+            if has_faults and len(response) > 200_000 and next(window_counter) % 3 == 0:
+                return handler.end_connection(is_reset=True)
+            return handler.wfile.write(response)
+
+        proxy.serve_request = serve_request
+        worker = start_small_worker(deployment, "--disk-limit", disk_limit)
+        job_path = worker.submit_job(replace_input(job, paths=[f"s3://{BUCKET}/files"]))
+        assert worker.wait_for_result(job_path) == expected_policy
+        if has_faults:
+            assert worker.request_document(job_path + "/report")["input_request_count"] < file_count * feature_count / 8

@@ -147,6 +147,23 @@ uint64_t ReadPipeline::get_merge_distance(const FileReader& reader) const {
   return std::min(get_profile(reader).max_merge_distance, max_held_bytes_ / 3);
 }
 
+std::shared_ptr<ReadAhead> ReadPipeline::create_read_ahead(std::vector<std::string> column_names) {
+  return std::make_shared<ReadAhead>(cache_, std::move(column_names), min_window_budget_bytes_);
+}
+
+std::shared_ptr<ReadAhead> ReadPipeline::select_read_ahead(std::vector<std::string> column_names) {
+  const std::lock_guard lock(mutex_);
+  if (std::shared_ptr<ReadAhead> shared = shared_read_ahead_.lock()) return shared;
+  return create_read_ahead(std::move(column_names));
+}
+
+std::shared_ptr<ReadAhead> ReadPipeline::share_read_ahead(std::vector<std::string> column_names) {
+  std::shared_ptr<ReadAhead> read_ahead = create_read_ahead(std::move(column_names));
+  const std::lock_guard lock(mutex_);
+  shared_read_ahead_ = read_ahead;
+  return read_ahead;
+}
+
 ReadPipeline::Read::~Read() {
   const std::lock_guard lock(pipeline_.mutex_);
   for (; taken_count_ < extents_.size(); ++taken_count_) pipeline_.extents_.erase(extents_[taken_count_]);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cache/cache.h"
+#include "input/io/read_ahead.h"
 #include "input/io/read_request.h"
 
 namespace exactsplit {
@@ -41,6 +42,15 @@ class ReadPipeline {
   // Returns the greatest distance in the order between extents of the reader's file that share a request.
   [[nodiscard]] uint64_t get_merge_distance(const FileReader& reader) const;
 
+  // Returns a ReadAhead for one pass, which reads `column_names` in this order.
+  [[nodiscard]] std::shared_ptr<ReadAhead> create_read_ahead(std::vector<std::string> column_names);
+  // The same, but returns the shared one if that exists.
+  [[nodiscard]] std::shared_ptr<ReadAhead> select_read_ahead(std::vector<std::string> column_names);
+  // Returns a ReadAhead that steps share while it exists. They read `column_names`, a few in each.
+  [[nodiscard]] std::shared_ptr<ReadAhead> share_read_ahead(std::vector<std::string> column_names);
+
+  [[nodiscard]] const JobCache& get_cache() const { return cache_; }
+
  private:
   struct PlannedExtent : FileExtent {
     uint64_t position = 0;
@@ -64,6 +74,8 @@ class ReadPipeline {
   uint64_t prefetch_distance_ = 0;
   uint64_t planning_distance_ = 0;
   std::shared_ptr<MemoryAccount> account_;  // Null while there is no read.
+  std::weak_ptr<ReadAhead> shared_read_ahead_;
+  std::atomic<uint64_t> min_window_budget_bytes_ = 0;
 };
 
 // One planned read. Its destructor releases its buffers. Not thread-safe.

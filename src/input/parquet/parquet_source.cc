@@ -315,8 +315,22 @@ std::optional<IndexedPages> ParquetSource::find_pages(size_t file_index, const P
   return get_offset_index(file_index, group)->find_pages(chunk.bytes, footer.get_rows(group).size(), rows);
 }
 
-void ParquetSource::add_extents(const FileSlice& slice, const ParquetFooter& footer, size_t column_index,
-                                const std::shared_ptr<const FileReader>& reader, std::vector<FileExtent>& extents) {
+std::shared_ptr<const FileReader> ParquetSource::select_chunk_reader(
+    size_t file_index, const ParquetFooter& footer, size_t group, const std::string& column_name,
+    const std::shared_ptr<const FileReader>& reader) const {
+  const ReadAhead::PassScope* const scope = ReadAhead::PassScope::get_current();
+  if (scope == nullptr || !reader->is_remote()) return reader;
+  const auto find_chunk = [&](const std::string& name) -> std::optional<Range> {
+    const std::optional<size_t> index = find_fetched_column(file_index, *footer.schema, name);
+    return index ? std::optional(footer.get_chunk(group, *index).bytes) : std::nullopt;
+  };
+  return scope->select_reader({file_index, group, footer.get_rows(group).size(), reader, std::cref(find_chunk)},
+                              column_name, pipeline_.get_merge_distance(*reader));
+}
+
+void ParquetSource::add_extents(const FileSlice& slice, const ParquetFooter& footer, const std::string& column_name,
+                                size_t column_index, const std::shared_ptr<const FileReader>& reader,
+                                std::vector<FileExtent>& extents) {
   const size_t file_index = slice.file_index;
   const Range rows = get_stored_rows(slice);
   const std::vector<uint64_t>& first_rows = footer.first_rows;
@@ -331,8 +345,12 @@ void ParquetSource::add_extents(const FileSlice& slice, const ParquetFooter& foo
           page_sizes_.estimate_prefix_size(pages.size(), footer.get_rows(group).size(), chunk_rows.end);
       index = {.prefix = {chunk.bytes.begin, pages.begin + size}};
     }
+    // Later columns are fetched whole, which is wasteful if the pass needs a small part of the row group.
+    const bool is_mostly_read = 2 * chunk_rows.size() > footer.get_rows(group).size();
+    const auto chunk_reader =
+        is_mostly_read ? select_chunk_reader(file_index, footer, group, column_name, reader) : reader;
     for (const Range bytes : {index->prefix, index->pages}) {
-      if (!bytes.empty() && bytes.size() <= max_extent_bytes_) extents.push_back({reader, bytes});
+      if (!bytes.empty() && bytes.size() <= max_extent_bytes_) extents.push_back({chunk_reader, bytes});
     }
   }
 }
@@ -350,7 +368,7 @@ std::unique_ptr<ReadPipeline::Read> ParquetSource::plan_extents(const std::strin
     if (!column_index || get_stored_rows(slice).end > footer->first_rows.back()) continue;
     const RangeSet selected_rows = select_planned_rows(slice, *footer);
     for (const Range rows : selected_rows.get_ranges())
-      add_extents({file_index, rows}, *footer, *column_index, reader, extents);
+      add_extents({file_index, rows}, *footer, column_name, *column_index, reader, extents);
   }
   return extents.empty() ? nullptr : pipeline_.plan_read(std::move(extents));
 }

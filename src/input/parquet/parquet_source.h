@@ -72,8 +72,13 @@ class ParquetSource {
   std::shared_ptr<const OffsetIndex> get_offset_index(size_t file_index, size_t group);
   std::optional<IndexedPages> find_pages(size_t file_index, const ParquetFooter& footer, size_t group,
                                          const ParquetChunk& chunk, Range rows);
-  void add_extents(const FileSlice& slice, const ParquetFooter& footer, size_t column_index,
-                   const std::shared_ptr<const FileReader>& reader, std::vector<FileExtent>& extents);
+  // Returns `reader`, or one that fetches the chunks of later columns with this one.
+  [[nodiscard]] std::shared_ptr<const FileReader> select_chunk_reader(
+      size_t file_index, const ParquetFooter& footer, size_t group, const std::string& column_name,
+      const std::shared_ptr<const FileReader>& reader) const;
+  void add_extents(const FileSlice& slice, const ParquetFooter& footer, const std::string& column_name,
+                   size_t column_index, const std::shared_ptr<const FileReader>& reader,
+                   std::vector<FileExtent>& extents);
   std::unique_ptr<ReadPipeline::Read> plan_extents(const std::string& column_name, std::span<const FileSlice> slices);
 
   PinnedFiles& files_;

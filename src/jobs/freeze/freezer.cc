@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "input/dataset.h"
+#include "input/io/read_pipeline.h"
 #include "jobs/freeze/freeze_step.h"
 #include "jobs/memory/memory_demand.h"
 #include "model/job.h"
@@ -34,6 +35,14 @@ std::vector<uint32_t> sort_columns_by_storage_order(const JobContext& context) {
   return context.dataset->sort_by_storage_order(names);
 }
 
+// A step reads few columns, so its requests also fetch those of the next steps. Returns null unless the input is on S3.
+std::shared_ptr<ReadAhead> share_read_ahead(const JobContext& context, std::span<const uint32_t> column_order) {
+  if (!context.dataset->is_remote()) return nullptr;
+  std::vector<std::string> names;
+  for (const uint32_t index : column_order) names.push_back(context.job->columns[index].name);
+  return context.dataset->get_read_pipeline().share_read_ahead(std::move(names));
+}
+
 // Spreads the columns from `first_new_index` on evenly among the others, whose computation then overlaps their reads.
 std::vector<ActiveColumn> interleave_new_columns(std::vector<ActiveColumn> columns, size_t first_new_index) {
   std::vector<ActiveColumn> interleaved(columns.size());
@@ -55,6 +64,7 @@ class Freezer::Implementation {
       : context_(context),
         on_frozen_column_(std::move(on_frozen_column)),
         column_order_(sort_columns_by_storage_order(context)),
+        read_ahead_(share_read_ahead(context, column_order_)),
         frozen_columns_(context.job->columns.size()) {}
 
   std::unique_ptr<Step> create_step(double progress_begin, double progress_end) {
@@ -140,6 +150,7 @@ class Freezer::Implementation {
   std::mutex demand_mutex_;
   MemoryDemand demand_;                       // Grows with the categories that the current step finds.
   const std::vector<uint32_t> column_order_;  // Indices into Job::columns.
+  const std::shared_ptr<ReadAhead> read_ahead_;
   std::vector<ManifestColumn> frozen_columns_;
   std::vector<ActiveColumn> active_columns_;
   uint32_t started_column_count_ = 0;

@@ -106,6 +106,12 @@ std::shared_ptr<BlockLoader::Queue> BlockLoader::create_queue() const {
     }
   }
   if (!needs_small_requests(dataset_, rows, reads_by_name.size())) return nullptr;
+  // Blocks that fill the cache would leave no room for the windows in which the tiles read the other columns.
+  uint64_t cell_count = 0;
+  for (const auto& [name, entry] : reads_by_name) {
+    for (const RowRange range : entry.second.get_ranges()) cell_count += range.size();
+  }
+  if (!ReadAhead::may_hold_blocks(dataset_.get_read_pipeline().get_cache(), cell_count)) return nullptr;
 
   auto queue = std::make_shared<Queue>();
   std::vector<std::string> names;
@@ -122,7 +128,8 @@ std::shared_ptr<BlockLoader::Queue> BlockLoader::create_queue() const {
     }
   }
   if (queue->pieces.size() < 2) return nullptr;  // Tiles read one piece in the same order.
-  queue->read_plan.emplace(dataset_, queue->get_task_count(), std::bind_front(&Queue::list_reads, queue.get()));
+  queue->read_plan.emplace(dataset_, queue->get_task_count(), std::bind_front(&Queue::list_reads, queue.get()),
+                           kMaxStripeRows);
   return queue;
 }
 
