@@ -15,6 +15,16 @@ row group, not the input, and no step knows of it. Freezing, whose steps each re
 | Also for the reads within a task | Kept |
 | Refuse a job without disk space | Not built. It reads the input a bounded number of times, and only its requests are small |
 
+**Measurements.** Files of 200 rows x 2,000 features (1.8 MB) over HTTPS on loopback, one worker of 192 MiB, single runs. The machine was overloaded, so only counts are given.
+Each command read the input 1.0 times before and after, except `evaluate`: 1.9 times before, and 2.0 after.
+
+| Requests for each file | 10 files, before | 100 files, before | 10 files, after | 100 files, after |
+|---|---|---|---|---|
+| `prepare` | 13 | 98 | 13 | 3 |
+| `manifest freeze` | 14 | 80 | 14 | 3 |
+| `init` | 15 | 100 | 15 | 5 |
+| `evaluate` | 26 | 197 | 26 | 13 |
+
 **Sharing the disk with blocks.** If all blocks fit, windows take what those leave, but at least a sixteenth and at most half of the room. Otherwise they take half of the disk, and
 the block loader does not run. I had expected that to suffice, but blocks take every byte that a window frees, and later passes had no room. Now such windows are always
 written, and stay until the row group's next window replaces them, in any pass. With 64 MiB of memory and 6 MiB of disk for 38 MB in 24 files, that took a search with a

@@ -20,6 +20,8 @@ checksums have the bound of the digests, which is eight times higher.
 | Spill whole footers | Bounds the reads of the input, but each column of each file then reads and decodes all chunk locations |
 | Spill them, and keep runs of columns | Kept |
 
+A search on all 1,000 columns of 1,000 `local://` files of 2 rows now reads them 1.4 times at 64 MiB, in 22 CPU seconds.
+
 **Tests.** `test_footers_of_local_files_beyond_cache_are_read_few_times`, `ChunkTableTest`.
 
 **Limit.** Without disk space, a footer is read for each 32 columns.

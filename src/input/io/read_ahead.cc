@@ -54,12 +54,7 @@ uint64_t measure_room(const JobCache& cache, uint64_t max_disk_bytes) {
 class ReadAhead::Storage {
  public:
   explicit Storage(JobCache& cache)
-      : cache_(&cache),
-        key_prefix_(fmt::format("read-window/{}/", ++created_object_count)),
-        free_fetch_bytes_(cache.get_capacity_bytes() / kFetchMemoryDivisor) {}
-
-  // close_storage erases the keys with this prefix.
-  [[nodiscard]] const std::string& get_key_prefix() const { return key_prefix_; }
+      : cache_(&cache), free_fetch_bytes_(cache.get_capacity_bytes() / kFetchMemoryDivisor) {}
 
   // Does not call `use` after close_storage.
   void use_cache(const std::function<void(JobCache&)>& use) {
@@ -69,7 +64,7 @@ class ReadAhead::Storage {
 
   void close_storage() {
     const std::lock_guard lock(cache_mutex_);
-    std::exchange(cache_, nullptr)->erase_entries_with_prefix({key_prefix_, CacheScope::kJob});
+    cache_ = nullptr;
   }
 
   // Blocks until a request may hold `size_bytes`, which it may until the result is destroyed.
@@ -88,7 +83,6 @@ class ReadAhead::Storage {
  private:
   std::shared_mutex cache_mutex_;
   JobCache* cache_;
-  const std::string key_prefix_;
   std::mutex fetch_mutex_;
   std::condition_variable fetch_ended_;
   uint64_t free_fetch_bytes_;
@@ -221,15 +215,25 @@ std::shared_ptr<const FileReader> ReadAhead::PassScope::select_reader(const RowG
   return group.reader;
 }
 
-ReadAhead::ReadAhead(JobCache& cache, std::vector<std::string> column_names, std::atomic<uint64_t>& min_budget_bytes)
-    : cache_(cache),
-      column_names_(std::move(column_names)),
-      min_budget_bytes_(min_budget_bytes),
-      storage_(std::make_shared<Storage>(cache)) {
+ReadAhead::JobState::JobState(JobCache& cache) : cache_(cache), storage_(std::make_shared<Storage>(cache)) {}
+
+ReadAhead::JobState::~JobState() { storage_->close_storage(); }
+
+ReadAhead::ReadAhead(JobState& job, std::vector<std::string> column_names)
+    : job_(job),
+      cache_(job.cache_),
+      key_prefix_(fmt::format("read-window/{}/", ++created_object_count)),
+      column_names_(std::move(column_names)) {
   for (size_t index = 0; index < column_names_.size(); ++index) column_indices_.emplace(column_names_[index], index);
 }
 
-ReadAhead::~ReadAhead() { storage_->close_storage(); }
+// It may run on the protocol's thread, which must not wait for the disk.
+ReadAhead::~ReadAhead() {
+  if (std::ranges::none_of(cursors_, [](const auto& entry) { return entry.second.last_window != nullptr; })) return;
+  cache_.run_in_background([storage = job_.storage_, prefix = CacheKey{key_prefix_, CacheScope::kJob}] {
+    storage->use_cache([&](JobCache& cache) { cache.erase_entries_with_prefix(prefix); });
+  });
+}
 
 bool ReadAhead::may_hold_blocks(const JobCache& cache, uint64_t cell_count) {
   return cell_count <= measure_room(cache, cell_count);
@@ -245,9 +249,9 @@ uint64_t ReadAhead::get_budget_bytes(const ColumnPass& pass) {
   uint64_t budget_bytes = std::clamp(room_bytes - std::min(room_bytes, block_bytes), room_bytes / 16, room_bytes / 2);
   if (cell_count > room_bytes) {
     // The windows of an earlier pass still have their room.
-    budget_bytes = std::max(min_budget_bytes_.load(), measure_disk_room(cache_, 2 * max_budget_bytes) / 2);
+    budget_bytes = std::max(job_.kept_budget_bytes_.load(), measure_disk_room(cache_, 2 * max_budget_bytes) / 2);
     keeps_disk_space_ = true;
-    min_budget_bytes_ = budget_bytes;
+    job_.kept_budget_bytes_ = budget_bytes;
   }
   return budget_bytes_.emplace(std::min(budget_bytes, max_budget_bytes));
 }
@@ -294,9 +298,9 @@ void ReadAhead::advance_cursor(Cursor& cursor, const RowGroup& group, size_t col
   const Window::Layout layout{bytes, round_up_to_pages(segment_bytes) - Buffer::kPaddingBytes,
                               end_index == column_names_.size(), keeps_disk_space_};
   std::string group_prefix =
-      fmt::format("{}{:.32}/{}/", keeps_disk_space_ ? "kept-read-window/" : storage_->get_key_prefix(),
+      fmt::format("{}{:.32}/{}/", keeps_disk_space_ ? "kept-read-window/" : key_prefix_,
                   compute_sha256(group.reader->get_version() + '\n' + group.reader->get_uri()), group.group_index);
-  cursor.last_window = std::make_shared<Window>(group.reader, layout, storage_, std::move(group_prefix));
+  cursor.last_window = std::make_shared<Window>(group.reader, layout, job_.storage_, std::move(group_prefix));
 }
 
 }  // namespace exactsplit

@@ -29,7 +29,26 @@ struct ColumnPass {
 // cache, which spills it, until the row group's next window replaces it (journal/read-windows.md). It changes only
 // time: what the cache has lost is fetched alone. Thread-safe.
 class ReadAhead {
+  class Storage;
+
  public:
+  // What the ReadAheads of a job share. It must outlive them, and `cache` must outlive it. Its destructor waits for
+  // running accesses to the cache, but for no request.
+  class JobState {
+   public:
+    explicit JobState(JobCache& cache);
+    JobState(const JobState&) = delete;
+    JobState& operator=(const JobState&) = delete;
+    ~JobState();
+
+   private:
+    friend class ReadAhead;
+
+    JobCache& cache_;
+    const std::shared_ptr<Storage> storage_;
+    std::atomic<uint64_t> kept_budget_bytes_ = 0;  // Of the windows that keep their disk space.
+  };
+
   struct RowGroup {
     size_t file_index = 0;
     size_t group_index = 0;
@@ -61,19 +80,17 @@ class ReadAhead {
     const PassScope* enclosing_;
   };
 
-  // `cache` must outlive the object. `column_names` are in the order of their first reads, in one or several passes.
-  // If the cache cannot hold all blocks, windows may take `min_budget_bytes`, which is raised to what they get.
-  ReadAhead(JobCache& cache, std::vector<std::string> column_names, std::atomic<uint64_t>& min_budget_bytes);
+  // `column_names` are in the order of their first reads, in one or several passes.
+  ReadAhead(JobState& job, std::vector<std::string> column_names);
   ReadAhead(const ReadAhead&) = delete;
   ReadAhead& operator=(const ReadAhead&) = delete;
-  // Erases the windows, unless blocks would take their room from the job's later passes. Waits for no request.
+  // Erases the windows in the background, unless blocks would take their room from the job's later passes.
   ~ReadAhead();
 
   // Returns whether `cache` may have room for the blocks of `cell_count` cells.
   [[nodiscard]] static bool may_hold_blocks(const JobCache& cache, uint64_t cell_count);
 
  private:
-  class Storage;
   class Window;
 
   // The latest columns of a row group that were planned together.
@@ -88,11 +105,11 @@ class ReadAhead {
   void advance_cursor(Cursor& cursor, const RowGroup& group, size_t column_index, const ColumnPass& pass,
                       uint64_t merge_distance);
 
+  JobState& job_;
   JobCache& cache_;
+  const std::string key_prefix_;
   const std::vector<std::string> column_names_;
   std::unordered_map<std::string_view, size_t> column_indices_;
-  std::atomic<uint64_t>& min_budget_bytes_;
-  const std::shared_ptr<Storage> storage_;
   std::mutex mutex_;
   bool keeps_disk_space_ = false;                        // Blocks would fill the disk.
   std::optional<uint64_t> budget_bytes_;                 // Of all windows.

@@ -148,7 +148,7 @@ uint64_t ReadPipeline::get_merge_distance(const FileReader& reader) const {
 }
 
 std::shared_ptr<ReadAhead> ReadPipeline::create_read_ahead(std::vector<std::string> column_names) {
-  return std::make_shared<ReadAhead>(cache_, std::move(column_names), min_window_budget_bytes_);
+  return std::make_shared<ReadAhead>(read_ahead_state_, std::move(column_names));
 }
 
 std::shared_ptr<ReadAhead> ReadPipeline::select_read_ahead(std::vector<std::string> column_names) {

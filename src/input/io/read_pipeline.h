@@ -24,7 +24,7 @@ class ReadPipeline {
  public:
   class Read;
 
-  // `cache` must outlive the pipeline, and the pipeline its reads. No destructor waits for I/O.
+  // `cache` must outlive the pipeline, and the pipeline its reads. No destructor waits for the input.
   explicit ReadPipeline(JobCache& cache) : cache_(cache), max_held_bytes_(cache.get_capacity_bytes() / 4) {}
 
   // Appends a read of one or more `extents` to the order. Performs no I/O.
@@ -75,7 +75,7 @@ class ReadPipeline {
   uint64_t planning_distance_ = 0;
   std::shared_ptr<MemoryAccount> account_;  // Null while there is no read.
   std::weak_ptr<ReadAhead> shared_read_ahead_;
-  std::atomic<uint64_t> min_window_budget_bytes_ = 0;
+  ReadAhead::JobState read_ahead_state_{cache_};
 };
 
 // One planned read. Its destructor releases its buffers. Not thread-safe.
