@@ -4,6 +4,8 @@ SHELL := bash
 
 PRESET ?= release
 JOBS ?= $(shell scripts/get_job_count.sh)
+# End-to-end tests mostly wait, so a small machine runs one for each job.
+TEST_JOBS ?= $(shell echo $$(($(JOBS) < 8 ? $(JOBS) : $(JOBS) / 3 + 6)))
 PYTEST_OPTIONS ?=
 FUZZ_SECONDS ?= 5
 FUZZ_SEED ?= 1
@@ -60,17 +62,17 @@ test: test-unit test-end-to-end
 # For the inner loop: omits the fault tests on real processes, and the simulations of 1,000 workers.
 test-quick: build-all browser
 	ctest --preset $(PRESET) --parallel $(JOBS) --exclude-regex thousand_workers
-	pytest --numprocesses $$((($(JOBS) + 1) / 2)) --dist worksteal $(PYTEST_OPTIONS) tests/integration
+	pytest --numprocesses $(TEST_JOBS) --dist worksteal $(PYTEST_OPTIONS) tests/integration
 
 test-unit: build-all
 	ctest --preset $(PRESET) --parallel $(JOBS)
 
-# Each of these tests starts several processes, which mostly wait. The slow tests are adjacent.
+# The slow tests are adjacent.
 test-end-to-end: build browser iceberg-environment
 	scripts/check_sanitizer_reports.sh $(BUILD_DIRECTORY)/sanitizer_reports \
-	  pytest --numprocesses $$((($(JOBS) + 1) / 2)) --dist worksteal $(PYTEST_OPTIONS) tests/integration tests/fault
+	  pytest --numprocesses $(TEST_JOBS) --dist worksteal $(PYTEST_OPTIONS) tests/integration tests/fault
 	scripts/check_sanitizer_reports.sh $(BUILD_DIRECTORY)/sanitizer_reports \
-	  .env-iceberg/bin/python -m pytest --numprocesses $$((($(JOBS) + 1) / 2)) --dist loadgroup $(PYTEST_OPTIONS) \
+	  .env-iceberg/bin/python -m pytest --numprocesses $(TEST_JOBS) --dist loadgroup $(PYTEST_OPTIONS) \
 	  tests/engines tests/iceberg tests/kubernetes
 
 test-earlier-release: build

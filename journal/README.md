@@ -88,6 +88,8 @@ reviewers in these entries are model instances that did not write the code in qu
 - [Blocks and the grid against release 0.5.0](blocks-against-release.md)
 - [Shuffling blocks with little room](block-room.md)
 - [Requests between members](member-exchange.md)
+- [A late reply is not an absent one](late-replies.md)
+- [Searches heal any layout of blocks](block-layouts.md)
 - [Routing rows whose columns other members hold](distributed-routing.md)
 - [Task stealing](task-stealing.md)
 - [The end of a prepared pass](pass-tail.md)
@@ -100,10 +102,13 @@ reviewers in these entries are model instances that did not write the code in qu
 
 - [Recovery protocol](recovery-protocol.md)
 - [Checkpoints within a step](tile-checkpoints.md)
+- [Progress within a tile](slices.md)
 - [Histories](histories.md)
 - [Joins, restarts and slow members within a step](membership-within-a-step.md)
 - [Machines that come and go](churn.md)
+- [Many workers on each machine](overload.md)
 - [The recovery bound, and an audit of waits](recovery-bound.md)
+- [Which waits for input may end](ending-waits.md)
 - [Workers of two releases](rolling-upgrade.md)
 - [Checking the promises on real processes](promise-check.md)
 - [Copying `local://` files between workers](replication.md)
@@ -123,6 +128,7 @@ reviewers in these entries are model instances that did not write the code in qu
 - [`gc` removes only what it can prove is its own and old](gc-proofs.md)
 - [What no release can repair after a rollback or a restore](rollback-and-restore-limits.md)
 - [Where a command may write](outputs.md)
+- [What a `_SUCCESS` proves](output-signature.md)
 
 ## Analysis and deployment
 
@@ -162,6 +168,7 @@ reviewers in these entries are model instances that did not write the code in qu
 
 - [Source layers and reader rules](source-layers.md)
 - [Releasing with Clang](compiler.md)
+- [All checks on 8 cores](build-time.md)
 
 ## Measurements
 
