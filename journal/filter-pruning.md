@@ -46,4 +46,5 @@ runs at a load average above 100 on 32 cores. MinIO is plain HTTP, which fetches
 | Delta table | MinIO | 900.7 | 119.6 | 1.17, 1.19, 0.86 | 0.45, 0.42, 0.36 |
 | Sorted row groups | MinIO | 602.5 | 21.9 | 0.73, 0.71, 0.79 | 0.61, 0.54, 0.60 |
 
-Skipped row groups save bytes, but no measurable time on disk. A job on one day reads its 10 MB more than twice, as by its path; I did not find out why.
+Skipped row groups save bytes, but no measurable time on disk. A job on one day reads its 10 MB more than twice, as by its path, which is no effect of pruning: one worker reads 10.0 MB.
+Two read each of their pages twice, because a freeze of few rows holds no values for binning, and each reads the part of a shared chunk that precedes its rows or shares their page.
