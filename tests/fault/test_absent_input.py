@@ -10,6 +10,7 @@ import pytest
 from deployment import FINAL_STATES, Deployment, replace_input
 from store_backup import kill_worker
 from support.jobs import create_job, create_table
+from support.open_bugs import check_promise, mark_open_bug
 from support.program import UNSHARE, wait_until
 
 FAST_TIMEOUTS = ("--failure-timeout", "0.5s")
@@ -167,6 +168,25 @@ def test_job_regains_its_priority_when_its_holder_returns(deployment):
     deployment.start_worker(*holder_options[1])
     worker.wait_for_result(job_path)
     assert worker.request_document(other_paths[-5])["state"] not in FINAL_STATES
+
+
+@mark_open_bug("a poll finds only local:// files, so the job ranks as low for 200 failure timeouts")
+def test_job_regains_its_priority_when_its_shared_path_returns(deployment):
+    deployment.memory_limit = "256MiB"  # The bin edges of two jobs do not fit.
+    job = deployment.generate_job(row_count=5000, feature_count=1000)
+    long_job = deployment.generate_job("--job-only", row_count=10**8, feature_count=1000)
+    worker = deployment.start_worker(*FAST_TIMEOUTS)
+    job = pin_files(worker, job)
+    path = Path(job["input"]["paths"][0])
+    moved_path = path.rename(deployment.directory / "moved")
+    job_path = worker.submit_job(job, priority="high")
+    wait_until(lambda: worker.request_document(job_path)["state"] == "waiting")
+    long_job_path = worker.submit_job(long_job)
+    wait_until(lambda: worker.request_document(long_job_path)["progress"]["epoch"])  # The first job is suspended.
+    moved_path.rename(path)
+    status = worker.request_document(job_path + "?wait_ms=5000")
+    assert worker.request_document(long_job_path)["state"] not in FINAL_STATES
+    check_promise(status["state"] in ("running", "succeeded"), status)
 
 
 @pytest.mark.parametrize("mount_point", ["absent", "empty", "old_files", "dangling_link", "empty_partition"])

@@ -11,7 +11,8 @@ import pytest
 from deployment import Deployment, replace_input
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET
-from support.program import PROGRAM, start_command
+from support.open_bugs import check_promise, mark_open_bug
+from support.program import PROGRAM, start_command, wait_until
 from test_absent_input import FAST_TIMEOUTS, pin_files
 from test_apply_commit import S3_OUTPUT, ApplyScenario
 
@@ -33,6 +34,18 @@ def test_committed_job_can_be_cancelled_after_deletion_of_its_bucket(tmp_path, f
         response = scenario.start_worker().send_request("POST", job_path + "/cancel", {})
         assert response.document.get("state") == "cancelled", response
         assert "bucket does not exist" in response.document["error"]
+
+
+@mark_open_bug("only the output shows whether a committed job has succeeded")
+def test_committed_job_can_be_cancelled_while_its_output_is_disconnected(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        scenario = ApplyScenario(deployment, file_faults)
+        job_path = scenario.submit_and_stop("stop_after_link", "*/commit")
+        scenario.kill_writer()
+        with file_faults.enable_fault("disconnected_mount", f"{scenario.output}*"):
+            worker = scenario.start_worker("--pool", "observer", launcher=file_faults.launcher)
+            response = worker.send_request("POST", job_path + "/cancel", {})
+        check_promise(response.status == 200, response)
 
 
 @pytest.mark.parametrize(("last_path", "state"), [("*/output/_SUCCESS", "succeeded"), ("*/commit", "refused")])
@@ -88,6 +101,18 @@ def test_job_on_deleted_shared_file_is_refused(tmp_path):
         path = min(Path(job["input"]["paths"][0]).iterdir())
         path.unlink()
         assert path.name in assert_job_is_refused(worker, worker.submit_job(job))
+
+
+@mark_open_bug("a deleted directory equals a volume that no worker has mounted")
+def test_job_on_deleted_shared_directory_is_refused(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker(*FAST_TIMEOUTS)
+        job = pin_files(worker, deployment.generate_job())
+        shutil.rmtree(job["input"]["paths"][0])
+        job_path = worker.submit_job(job)
+        wait_until(lambda: worker.request_document(job_path)["state"] in ("waiting", "refused"))
+        status = worker.request_document(job_path + "?wait_ms=5000")
+        check_promise(status["state"] == "refused", status)
 
 
 def test_job_that_exceeds_memory_of_its_only_holder_is_refused(tmp_path):

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from deployment import Deployment
 from file_faults import compile_library
+from support.open_bugs import check_promise, mark_open_bug
 from support.program import PROGRAM, UNSHARE, wait_until
 from test_gc import ALL_KINDS, export_bundle, finish_job, run_gc
 from users import create_user
@@ -163,6 +164,19 @@ def test_cancels_jobs_on_full_volume_and_leaves_space_for_gc(tmp_path):
             statuses.append(worker.send_request("POST", job_path + "/cancel", {}).status)
         assert statuses[0] == 200
         assert other_path.with_name("ballast").stat().st_size > 64 << 10
+
+
+@mark_open_bug("only gc creates the ballast")
+def test_cancels_job_on_full_volume_before_the_first_gc(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        job_path = worker.submit_job(deployment.generate_long_job())
+        worker.process.kill()
+        worker.process.wait()
+        worker, other_path = start_on_volume(deployment, "--pool", "other")  # It does not resume the job.
+        fill_volume(other_path)
+        response = worker.send_request("POST", job_path + "/cancel", {})
+        check_promise(response.status == 200, response)
 
 
 def test_runs_on_another_worker_if_the_writes_of_the_first_block(tmp_path, file_faults):

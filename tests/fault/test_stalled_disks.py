@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from deployment import Deployment, replace_input
+from support.open_bugs import check_promise, mark_open_bug
 from support.program import wait_until
 from test_absent_input import FAST_TIMEOUTS, pin_files
 
@@ -112,6 +113,15 @@ def test_replica_replaces_holder_whose_input_stays_stalled(tmp_path, file_faults
         reasons = "; ".join(plan["reason"] for plan in report["plans"])
         evicted = [f"{worker.address} completes no task" in reasons for worker in cluster.workers]
         assert evicted == [False, False, True, False], reasons
+
+
+@mark_open_bug("a member learns that a block does not fit only after it has received it")
+def test_preparation_without_room_sends_few_blocks_that_it_discards(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        cluster = HolderCluster(deployment, file_faults, disk_limit="1MiB")
+        job_path = cluster.submit_job("prepare")
+        sent_bytes = cluster.wait_for_report(job_path)["block_bytes_sent"]
+        check_promise(sent_bytes <= WORKER_COUNT * 2**20, f"sent_bytes={sent_bytes}")
 
 
 def test_search_after_stalled_preparation_reads_only_unstored_features(tmp_path, file_faults):

@@ -140,6 +140,13 @@ def test_each_task_counts_once(tmp_path, suspend_point, change_frame):
         change_frame(frame)
 
 
+def test_first_job_has_all_workers_and_the_frame_if_no_stall_reaches_the_failure_timeout(tmp_path, suspend_point):
+    with FaultCluster(tmp_path, "proxy", failure_timeout=30) as cluster, suspend_point(cluster) as frame:
+        assert len(cluster.load.jobs) == 1
+        assert has_complete_first_plan(cluster)
+        duplicate_frame(frame)
+
+
 @pytest.mark.parametrize("row_group_width", [3, 5])
 def test_row_groups_send_fewer_bytes_for_the_same_result(tmp_path, grid_case, row_group_width):
     with FaultCluster(tmp_path, "proxy") as cluster:

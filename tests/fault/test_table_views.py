@@ -12,8 +12,10 @@ import pyarrow.fs
 import pyarrow.parquet
 import pytest
 from deployment import Deployment
+from s3_fault_proxy import FaultHandler, run_fault_proxy
 from s3_servers import ACCESS_KEY, BUCKET, ThrottlingProxy, run_minio, run_server
 from support.jobs import create_job, create_table, write_job
+from support.open_bugs import check_promise, mark_open_bug
 from support.program import PROGRAM, UNSHARE, read_line, wait_until
 from test_path_viewer import CLOCK_TICK_SECONDS, create_mount_launcher, read_refusal
 from test_worker_views import wait_for_detail
@@ -148,6 +150,24 @@ def test_commit_on_s3_after_the_acknowledgment_does_not_count(tmp_path, fault):
         status = worker.wait_for_outcome(job_path)
         assert json.loads(worker.run_job(S3_JOB))["row_count"] == 2400
     assert status["details"]["row_count"] == 1200
+
+
+@mark_open_bug("the job is accepted without its table's last commit")
+def test_table_whose_listing_is_denied_at_the_submission_is_not_refused_later(tmp_path):
+    append_rows(table := tmp_path / "table", 0)
+    with run_fault_proxy(tmp_path) as proxy, Deployment(tmp_path, variables=proxy.variables) as deployment:
+        pyarrow.fs.copy_files(table, f"{BUCKET}/loans", destination_filesystem=proxy.file_system)
+        worker = deployment.start_worker()
+
+        def deny_until_job_is_stored(handler):
+            is_stored = any(deployment.store.glob("records/*"))
+            (FaultHandler.forward_request if is_stored else FaultHandler.deny_request)(handler)
+
+        proxy.serve_request = deny_until_job_is_stored
+        # A submission gets 503 if S3 answers late.
+        job_id = wait_until(lambda: worker.send_request("POST", "/v1/jobs", {"job": S3_JOB}).document.get("id"))
+        status = worker.wait_for_outcome(f"/v1/jobs/{job_id}")
+        check_promise(status["state"] == "succeeded", status)
 
 
 def test_submission_does_not_wait_behind_the_paced_requests_of_other_jobs(tmp_path):

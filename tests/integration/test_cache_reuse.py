@@ -8,6 +8,7 @@ import pyarrow.csv
 import pyarrow.parquet
 import pytest
 from support.jobs import create_job, create_table, generate_job, replace_values, write_job
+from support.open_bugs import check_promise, mark_open_bug
 from support.program import Cluster, read_line, run_command
 
 FEATURES = [f"f{index}" for index in range(20)]
@@ -66,8 +67,29 @@ def test_job_reads_only_new_files_and_rows_of_new_worker(tmp_path, suffix, monke
             assert check_job(cluster, job_path) <= 0.1
 
 
+@mark_open_bug("small files share a stripe, whose blocks are replaced together")
+def test_job_reads_only_changed_small_file(tmp_path):
+    paths = [tmp_path / f"data/{index}.parquet" for index in range(10)]
+    for seed, path in enumerate(paths):
+        write_file(path, seed)
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        job_path = freeze_job(cluster, tmp_path)
+        check_job(cluster, job_path)
+        write_file(paths[4], 100)
+        read_share = check_job(cluster, job_path)
+        check_promise(read_share < 0.15, f"read_share={read_share}")
+
+
 @pytest.mark.parametrize(
-    ("treatment", "max_share"), [({}, 0), ({"strata": "region"}, 0), ({"check_columns": ["age"]}, 0.005)]
+    ("treatment", "max_share"),
+    [
+        ({}, 0),
+        ({"strata": "region"}, 0),
+        ({"check_columns": ["age"]}, 0.005),
+        pytest.param(
+            {"check_columns": ["age"]}, 0, marks=mark_open_bug("a checked column is cached for a whole shard")
+        ),
+    ],
 )
 def test_changed_shard_reads_only_checked_columns_of_its_unchanged_files(tmp_path, treatment, max_share):
     """`age` is 0.42% of the bytes."""
@@ -82,7 +104,8 @@ def test_changed_shard_reads_only_checked_columns_of_its_unchanged_files(tmp_pat
         check_job(cluster, job_path)
         for index in (4, 0):
             paths[index].parent.rename(tmp_path / f"removed{index}")
-            assert check_job(cluster, job_path) <= max_share
+            read_share = check_job(cluster, job_path)
+            check_promise(read_share <= max_share, f"read_share={read_share}")
         (tmp_path / "removed0").rename(paths[4].parent)
         assert check_job(cluster, job_path) < 0.15
 

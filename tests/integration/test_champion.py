@@ -11,6 +11,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 from saved_policies import save_policy
 from support.jobs import create_job, create_table, replace_values, write_job
+from support.open_bugs import check_promise, mark_open_bug
 from support.program import PROGRAM, read_json, run_command
 
 ROW_COUNT = 9000
@@ -161,6 +162,22 @@ def test_redrawn_holdout_flag_shows_no_improvement(cluster, policies, tmp_path):
     assert "--stable-holdout" in run_command(*command, exit_code=2).stderr
     rows.to_parquet(path, index=False)
     assert read_json(*command, "--stable-holdout")["is_improvement"]
+
+
+@mark_open_bug("only an input that has replaced all training files is compared with the training rows")
+@pytest.mark.parametrize("directory_name", ["data", "copy"])
+def test_holdout_flag_that_was_redrawn_in_some_files_or_in_a_copy_shows_no_improvement(
+    cluster, policies, tmp_path, directory_name
+):
+    rows = create_rows(3).assign(holdout=np.arange(ROW_COUNT) % 2)
+    write_rows(tmp_path, rows)
+    job = create_job(format=2, input={"filter": [{"column": "holdout", "op": "==", "value": 0}]})
+    policy_path, _ = save_policy(cluster, write_job(tmp_path, job))
+    (directory := tmp_path / directory_name).mkdir(exist_ok=True)
+    rows.assign(holdout=1 - rows.holdout)[1000:].to_parquet(directory / "part1.parquet", index=False)
+    arguments = [policies[0], policy_path, directory, "--filter=holdout == 1", "--value", *cluster.arguments]
+    result = read_json("diff", *arguments)
+    check_promise(not result["is_improvement"], result["training_overlap"])
 
 
 def test_interval_admits_any_outcome_of_untested_treatment(cluster, policies, tmp_path):

@@ -10,7 +10,8 @@ import subprocess
 import pytest
 from s3_servers import BUCKET, run_minio
 from support.jobs import create_job, create_table, write_job
-from support.program import PROGRAM, UNSHARE, Cluster, read_json, read_line, run_command
+from support.open_bugs import check_promise, mark_open_bug
+from support.program import PROGRAM, UNSHARE, Cluster, read_json, read_line, run_command, start_command
 
 
 @pytest.fixture
@@ -265,14 +266,34 @@ def test_default_credentials_without_history_start_a_store_in_empty_directory_un
     run_command(*arguments, "--store", tmp_path / "mount", env=environment, exit_code=2 if is_copy else 0)
 
 
-def test_default_credentials_of_release_0_2_0_start_a_store_in_empty_directory_after_one_command(job_path, tmp_path):
-    """They equal credentials that were copied to a machine where that directory is an empty mount point."""
+@pytest.fixture
+def environment_of_release_0_2_0(tmp_path):
+    """Its default credentials have no history, and tmp_path/store is empty."""
     home = tmp_path / "exactsplit_home"
     environment = os.environ | {"EXACTSPLIT_HOME": str(home)}
     environment.pop("EXACTSPLIT_CREDENTIALS", None)
     run_command("cluster", "credentials", "--store", tmp_path / "old_store", env=environment)
     shutil.rmtree(home / "credentials.stores")
     (tmp_path / "store").mkdir()
+    return environment
+
+
+@mark_open_bug("without a history, default credentials cannot be told from a copy")
+def test_default_credentials_of_release_0_2_0_start_a_store_in_empty_directory(
+    job_path, tmp_path, environment_of_release_0_2_0
+):
+    process = start_command(
+        "run", job_path, "--threads", 1, "--store", tmp_path / "store", env=environment_of_release_0_2_0
+    )
+    _, error = process.communicate()
+    check_promise(process.returncode == 0, error)
+
+
+def test_default_credentials_of_release_0_2_0_start_a_store_in_empty_directory_after_one_command(
+    job_path, tmp_path, environment_of_release_0_2_0
+):
+    """They equal credentials that were copied to a machine where that directory is an empty mount point."""
+    environment = environment_of_release_0_2_0
     arguments = ["run", job_path, "--threads", 1, "--store", tmp_path / "store"]
     assert "cluster credentials --store" in run_command(*arguments, env=environment, exit_code=2).stderr
     run_command("cluster", "credentials", "--store", tmp_path / "store", env=environment)

@@ -494,7 +494,8 @@ def test_timestamp_partition_without_time_zone_is_only_checked(cluster, tmp_path
     assert "has no time zone" in run_command(*arguments, "--filter", 'loaded_at > "1970-01-01"', exit_code=2).stderr
     offers = np.where(hours == 0, "control", table["offer"].to_numpy(zero_copy_only=False))
     write_deltalake(tmp_path / "table", table.set_column(2, "offer", [offers]), mode="overwrite")
-    assert "treatment assignment depends on" in run_command(*arguments, exit_code=2).stderr
+    error = run_command(*arguments, exit_code=2).stderr
+    assert "treatment assignment depends on" in error and '"loaded_at"' in error
     run_command(*arguments, "--exclude=loaded_at")
 
 

@@ -9,6 +9,8 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from deployment import Deployment, parse_sufficient_limit
+from support.open_bugs import check_promise, mark_open_bug
+from worker_usage import run_within_memory_limit
 
 
 @pytest.fixture
@@ -76,6 +78,21 @@ def test_parquet_pages_are_charged(deployment, compression, is_dictionary):
     )
     job["input"]["filter"] = [{"column": "note", "op": "!=", "value": "other"}]
     assert check_named_limit(deployment, 128, job)["row_count"] == row_count
+
+
+@mark_open_bug("a refusal knows only the pages that the job has read")
+def test_named_limit_suffices_for_larger_page_of_later_file(deployment):
+    (directory := deployment.directory / "data").mkdir()
+    for index, length in enumerate([1000, 3000]):
+        columns = {"x": np.arange(50_000) % 7, "note": create_texts(np.arange(50_000), length)}
+        options = {"data_page_size": 2**30, "max_rows_per_page": 50_000, "use_dictionary": False}
+        job = create_parquet_job(deployment, columns, {"features": ["x"]}, compression="zstd", **options)
+        (deployment.directory / "rows.parquet").rename(directory / f"{index}.parquet")
+    job["input"] = {"paths": [str(directory)], "filter": [{"column": "note", "op": "!=", "value": "x"}]}
+    deployment.thread_count = 1
+    error = run_within_memory_limit(deployment, 96, job)["error"]
+    status = run_within_memory_limit(deployment, parse_sufficient_limit(error), job)
+    check_promise(status["state"] == "succeeded", status)
 
 
 @pytest.mark.parametrize("length", [100, 1000])

@@ -4,9 +4,10 @@ import os
 
 import numpy as np
 from deployment import Deployment
+from support.open_bugs import check_promise, mark_open_bug
 from support.program import wait_until
 from test_input_memory import create_parquet_job
-from worker_usage import has_job_ended, wait_within_cpu_time
+from worker_usage import has_job_ended, read_cpu_seconds, wait_within_cpu_time
 
 
 def test_worker_stays_healthy_while_it_solves_constraints(tmp_path):
@@ -43,17 +44,34 @@ def test_worker_stays_healthy_while_it_solves_constraints(tmp_path):
             worker.wait_for_result(job_path)
 
 
-def test_cancelled_scoring_releases_its_thread(tmp_path):
+def create_amount_job(deployment, mean_amount):
+    """From a `mean_amount` of about 10^7, the floating-point bounds exclude no candidate."""
     row_count, random = 500_000, np.random.default_rng(1)
-    # With this offset, the floating-point bounds exclude no candidate.
-    columns = {"x": random.normal(size=row_count), "amount": 10**7 + random.normal(size=row_count).round(2)}
+    columns = {"x": random.normal(size=row_count), "amount": mean_amount + random.normal(size=row_count).round(2)}
     columns["offer"] = random.integers(0, 64, row_count)
     members = {"outcome": {"column": "amount", "resolution": "0.01"}, "features": ["x"], "max_bins": 65535}
     members["treatment"] = {"column": "offer", "values": list(range(64))}
+    deployment.memory_limit = "2GiB"  # The job reserves far more than it uses.
+    job = create_parquet_job(deployment, columns, members)
+    del job["label"]
+    return job
+
+
+@mark_open_bug("every candidate is scored exactly")
+def test_offset_of_amounts_does_not_multiply_the_cpu_time(tmp_path):
     with Deployment(tmp_path) as deployment:
-        deployment.memory_limit = "2GiB"  # The job reserves far more than it uses.
-        job = create_parquet_job(deployment, columns, members)
-        del job["label"]
+        job = create_amount_job(deployment, 0) | {"tree": {"max_depth": 1}}
+        worker = deployment.start_worker()
+        worker.run_job(job)
+        max_cpu_seconds = 3 * read_cpu_seconds(worker)
+        job_path = worker.submit_job(create_amount_job(deployment, 10**7) | {"tree": job["tree"]})
+        has_ended = wait_within_cpu_time(worker, lambda: has_job_ended(worker, job_path), max_cpu_seconds)
+        check_promise(has_ended, f"the job exceeds max_cpu_seconds={max_cpu_seconds}")
+
+
+def test_cancelled_scoring_releases_its_thread(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        job = create_amount_job(deployment, 10**7)
         worker = deployment.start_worker()
         job_path = worker.submit_job(job)
         wait_within_cpu_time(worker, lambda: has_job_ended(worker, job_path), 4)

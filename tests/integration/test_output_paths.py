@@ -306,6 +306,14 @@ def test_clients_take_copy_of_stopped_replica_for_a_data_directory(tmp_path, has
             write_policy(tmp_path / "project/policy.json")
 
 
+@pytest.mark.xfail(strict=True, raises=exactsplit.RefusedError, reason="a copy equals a moved replica")
+def test_clients_write_beside_copy_of_stopped_replica(tmp_path):
+    with run_replicated_job(tmp_path, 2) as writers:
+        shutil.copytree(tmp_path / "disk0", tmp_path / "project")
+        for write_policy in writers:
+            write_policy(tmp_path / "project/data/policy.json")
+
+
 @pytest.mark.parametrize("has_link", [False, True])
 def test_clients_keep_replaced_local_input_of_stopped_worker(tmp_path, has_link):
     directory = tmp_path / ("volume" if has_link else "disk")

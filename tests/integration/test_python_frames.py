@@ -234,6 +234,14 @@ def test_earlier_policy_with_missing_interval_needs_its_spelling(interval_frames
     pd.testing.assert_frame_equal(compute_decisions(policy, rows), compute_decisions(policy, interval_frames[0]))
 
 
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="a policy does not record which spelling its rows had")
+def test_earlier_policy_with_missing_interval_routes_its_training_rows(interval_frames):
+    members = {"features": ["channel"], "missing_values": {"channel": ["(0, 9]"]}, "input": {"reader_version": 3}}
+    policy = train_policy(interval_frames[1], **members)
+    decisions = compute_decisions(policy, interval_frames[1])
+    pd.testing.assert_frame_equal(decisions, compute_decisions(policy, interval_frames[0]))
+
+
 def test_evaluation_needs_no_function_of_recent_pyarrow(data, policy, monkeypatch):
     monkeypatch.delattr(pa, "uuid")
     rows = data[::2].assign(notes=None, rounded=pd.array([100] * 600, pd.ArrowDtype(pa.decimal128(5, -2))))

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from deployment import Deployment, parse_sufficient_limit
+from support.open_bugs import check_promise, mark_open_bug
 from support.program import wait_until
 from worker_memory import MEBIBYTE, create_deep_job, create_job, start_checked_worker
 
@@ -105,6 +106,18 @@ def test_limit_named_for_unparsed_job_suffices_for_training(deployment, cutoff_c
         job_path = worker.submit_job(job)
         wait_until(lambda: "progress" not in worker.request_document(job_path + "?wait_ms=5000"), timeout=500)
         worker.wait_for_result(job_path)
+
+
+@mark_open_bug("an acceptor that cannot parse a submission considers only the live workers")
+def test_unparsed_submission_is_not_refused_while_the_only_large_worker_restarts(deployment):
+    submission = {"job": create_deep_job(deployment, 20_000, 64, 6, 1500)}
+    large_worker = deployment.start_worker()
+    with start_checked_worker(deployment, 64) as worker:
+        wait_until(lambda: len(worker.list_worker_addresses()) == 2)
+        large_worker.stop_process()
+        wait_until(lambda: len(worker.list_worker_addresses()) == 1)
+        response = worker.send_request("POST", "/v1/jobs", submission)
+        check_promise(response.status != 400, response)
 
 
 def test_many_stored_jobs_are_listed_and_indexed_within_limit(deployment):

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from support.jobs import create_job, create_table, write_job
+from support.open_bugs import mark_open_bug
 from support.program import run_command
 from test_sql_export import connect_to_duckdb, write_single_column_job
 
@@ -274,6 +275,40 @@ def test_query_fails_for_added_name_that_changes_listing(batch, pattern, name):
         batch.write_file(name, {"x": [1]})
     with pytest.raises(duckdb.Error, match="was added after the export"):
         query_leaves(query)
+
+
+@mark_open_bug("the query takes every name that begins with ._ for an AppleDouble file")
+def test_query_fails_for_added_data_file_with_name_of_sidecar(batch):
+    batch.write_file("0.parquet", {"x": [1]})
+    query = batch.export_query()
+    batch.write_file("._1.parquet", {"x": [2]})
+    assert "._1.parquet" in batch.apply_policy(exit_code=2)
+    with pytest.raises(duckdb.Error):
+        query_leaves(query)
+
+
+@mark_open_bug("only the export compares the files with each other")
+def test_query_fails_for_file_that_is_overwritten_with_a_copy_of_another(batch):
+    for name in ("0.parquet", "1.parquet"):
+        batch.write_file(name, {"x": [1, 2] * 100})
+    query = batch.export_query()
+    (batch.data_directory / "1.parquet").write_bytes((batch.data_directory / "0.parquet").read_bytes())
+    assert "have the same content" in batch.apply_policy(exit_code=2)
+    with pytest.raises(duckdb.Error):
+        query_leaves(query)
+
+
+@mark_open_bug("the query checks a column's cells, and apply its type")
+@pytest.mark.parametrize("is_categorical", [False, True])
+def test_table_query_fails_for_date_column_of_nulls_that_apply_refuses(batch, grade_policy, is_categorical):
+    if is_categorical:
+        batch.set_policy(grade_policy)
+    batch.write_file("0.parquet", {"grade" if is_categorical else "x": pa.nulls(2, pa.date32())})
+    assert "unsupported type" in batch.apply_policy(exit_code=2)
+    assert "unsupported type" in batch.export_query(exit_code=2)
+    query = run_command("export", batch.policy_path, "--sql", "--table=rows").stdout
+    with pytest.raises(duckdb.Error):
+        query_leaves(query, "CREATE TABLE rows AS SELECT 0 AS id, NULL::DATE AS x, NULL::DATE AS grade")
 
 
 def test_query_ignores_added_file_outside_range_of_pattern(batch):
