@@ -68,7 +68,6 @@ def test_columns_of_synthetic_paths_are_charged(deployment):
     assert_job_fits(deployment, 96, create_job(*paths))
 
 
-@pytest.mark.xfail(strict=False, reason="the limit of unfinished jobs applies to the pool, and not to a user")
 def test_jobs_of_one_user_leave_capacity_for_another_user(deployment):
     worker = deployment.start_worker()
     alice, bob = (create_user(deployment, worker, name, "analyst", ["synthetic://"]) for name in ("alice", "bob"))
