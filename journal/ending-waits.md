@@ -30,4 +30,4 @@ Busy workers answer with their `local://` files only for a demoted job. Plain pa
 
 Refusing whenever rows are unreachable and some worker has declined would refuse a job whose large holder is down beside an unrelated small worker
 (`test_job_waits_for_absent_large_holder_beside_small_worker`). So declining workers report their files, and the job is refused only if they have all unreachable rows.
-A larger holder of replicas that is down for over 20 failure timeouts does not prevent that.
+A worker that is busy, silent or gone prevents that, because it may be a larger holder of replicas.

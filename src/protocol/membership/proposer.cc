@@ -199,6 +199,7 @@ void Proposer::decide_attempt(const Polling& polling) {
   proposal_.has_busy_replacement |= summary.has_busy_worker && state_.is_faulty && state_.is_member();
   // A job waits for its busy workers, because it would keep a smaller plan long after they are free.
   if (summary.has_busy_worker && !state_.is_member()) {
+    proposal_.small_holder_time.reset();
     if (state_.plan && state_.plan->get_content().is_requeued()) {
       state_.history = {};
       snapshot_.checkpoints = {};
@@ -282,7 +283,12 @@ void Proposer::handle_unreachable_rows(const WorkerPoll& poll, const PollSummary
   }
   // The members forget which rows they have failed to read, so the search for another reader must be complete.
   const bool has_polled_all_workers = snapshot_.job.has_local_input() || selector_.is_exhausted(snapshot_);
-  const bool is_final = snapshot_.job.has_local_input() && record_small_holders(poll, rows);
+  // A worker that is busy, silent or gone may be large enough, and hold a replica.
+  const bool has_unknown_holder = summary.has_busy_worker || !summary.request.silent_workers.empty() ||
+                                  !summary.request.draining_workers.empty() ||
+                                  snapshot_.leased_workers.size() < state_.memory_survey.get_max_pool_size();
+  const bool is_final =
+      snapshot_.job.has_local_input() && record_small_holders(poll, has_unknown_holder ? RangeSet() : rows);
   // The participant refuses a job with changed rows. After a suspension, small holders would accept the job again.
   if (is_required() && state_.is_member() && has_polled_all_workers && changed_rows.empty() &&
       !proposal_.small_holder_time && record_input_outage(state_, summary.is_suspension_requested)) {
