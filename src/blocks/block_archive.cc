@@ -159,19 +159,20 @@ std::shared_future<void> BlockArchive::start_listing(const std::string& stripe_p
   return listing;
 }
 
-// Background tasks start in order, so the listing never waits for a thread behind the download.
-std::optional<BlockArchive::Download> BlockArchive::start_download(const BlockKey& key,
-                                                                   const std::string& previous_name) {
+std::optional<Reservation> BlockArchive::try_reserve_object(const BlockKey& key) {
   const uint64_t row_count = key.coverage.end_row - key.coverage.first_row;
-  std::optional<Reservation> reservation =
-      cache_.try_reserve(row_count * (key.column_group == kNoColumnGroup ? 1 : kMaxObjectBytesPerRow) * kCopyCount);
-  if (!reservation) return std::nullopt;
+  return cache_.try_reserve(row_count * (key.column_group == kNoColumnGroup ? 1 : kMaxObjectBytesPerRow) * kCopyCount);
+}
+
+// Background tasks start in order, so the listing never waits for a thread behind the download.
+BlockArchive::Download BlockArchive::start_download(const BlockKey& key, std::optional<Reservation> reservation,
+                                                    const std::string& previous_name) {
   const std::string prefix = get_group_prefix(key);
   const auto task = std::make_shared<std::packaged_task<std::optional<NamedObject>()>>(
       [remote = remote_, prefix, previous_name, listing = start_listing(get_stripe_prefix(key))] {
         return is_ready(listing, kRequestTimeout) ? remote->download_object(prefix, previous_name) : std::nullopt;
       });
-  Download download{prefix, Clock::now(), task->get_future(), std::move(*reservation)};
+  Download download{prefix, Clock::now(), task->get_future(), std::move(reservation)};
   cache_.run_in_background([task] { (*task)(); });
   return download;
 }
@@ -194,7 +195,8 @@ void BlockArchive::prefetch_group(const BlockKey& key) {
     if (Clock::now() < prefetches_.front().start_time + kArchivePrefetchLifetime) return;
     prefetches_.pop_front();
   }
-  if (std::optional<Download> download = start_download(key)) prefetches_.push_back(std::move(*download));
+  if (std::optional<Reservation> reservation = try_reserve_object(key))
+    prefetches_.push_back(start_download(key, std::move(reservation)));
 }
 
 void BlockArchive::import_group(const BlockKey& key, const Importer& import_block) {
@@ -210,7 +212,8 @@ void BlockArchive::import_group(const BlockKey& key, const Importer& import_bloc
   std::call_once(import, [&] {
     lock.lock();
     const auto prefetch = std::ranges::find(prefetches_, prefix, &Download::prefix);
-    std::optional<Download> download = prefetch != prefetches_.end() ? *prefetch : start_download(key);
+    std::optional<Download> download =
+        prefetch != prefetches_.end() ? *prefetch : start_download(key, try_reserve_object(key));
     if (prefetch != prefetches_.end()) prefetches_.erase(prefetch);
     lock.unlock();
     try {
@@ -224,7 +227,7 @@ void BlockArchive::import_group(const BlockKey& key, const Importer& import_bloc
         download.reset();
         const std::vector<std::string> names = remote_->find_names(prefix);
         const std::lock_guard download_lock(mutex_);
-        if (!names.empty() && names.back() > name) download = start_download(key, name);
+        if (!names.empty() && names.back() > name) download = start_download(key, try_reserve_object(key), name);
       }
     } catch (const std::exception& error) {
       remote_->report_failure(error.what(), 1);

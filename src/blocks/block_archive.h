@@ -46,7 +46,7 @@ class BlockArchive {
   // Starts to download the block's group, if there is memory for that.
   void prefetch_group(const BlockKey& key);
   // Passes all blocks of that group to `import_block`. Later calls for it do nothing, and concurrent ones wait.
-  // An object for which there is no memory is a miss.
+  // Without memory to reserve, the calling thread holds one object in place of the input that it would decode.
   void import_group(const BlockKey& key, const Importer& import_block);
 
   // Returns whether an object has exactly `keys`, which share their rows and group, and has not failed a read.
@@ -68,13 +68,16 @@ class BlockArchive {
     std::string prefix;
     Clock::time_point start_time;
     std::shared_future<std::optional<NamedObject>> object;
-    Reservation reservation;
+    std::optional<Reservation> reservation;
   };
+
+  std::optional<Reservation> try_reserve_object(const BlockKey& key);
 
   // These require mutex_.
   std::shared_future<void> start_listing(const std::string& stripe_prefix);
-  // Requests the group's first intact object after `previous_name`. Returns nothing if there is no memory for it.
-  std::optional<Download> start_download(const BlockKey& key, const std::string& previous_name = "");
+  // Requests the group's first intact object after `previous_name`.
+  Download start_download(const BlockKey& key, std::optional<Reservation> reservation,
+                          const std::string& previous_name = "");
 
   JobCache& cache_;
   const std::shared_ptr<Remote> remote_;  // Shared with the requests, which may outlive the archive.

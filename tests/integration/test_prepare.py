@@ -10,7 +10,7 @@ import pytest
 from deployment import Deployment, replace_input
 from s3_servers import BUCKET, run_s3_cluster
 from support.jobs import generate_job
-from support.program import Cluster, create_recounting_environment, read_json, read_line, run_command
+from support.program import UNSHARE, Cluster, create_recounting_environment, read_json, read_line, run_command
 
 FILE_ROW_COUNT = 150_000
 FEATURE_COUNT = 40
@@ -251,6 +251,34 @@ def test_damaged_output_changes_no_policy_and_is_repaired(tmp_path, job_path):
     assert run_command("run", job_path, *get_options("empty")).stdout == expected_policy
     shutil.rmtree(tmp_path / "output")
     assert run_command("run", job_path, *get_options("empty")).stdout == expected_policy
+
+
+def test_read_only_output_is_refused_only_if_incomplete(tmp_path):
+    output = tmp_path / "output"
+    launcher = [*UNSHARE, "--mount", "sh", "-c", 'mount --bind -o ro "$0" "$0" && exec "$@"', output]
+    members = {"kind": "prepare", "parameters": {"output": str(output)}}
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job()
+        worker = deployment.start_worker()
+        worker.run_job(job, **members)
+        worker.stop_process()
+        worker = deployment.start_worker(launcher=launcher)
+        assert json.loads(worker.run_job(job, **members))["uploaded_bytes"] == 0
+        next(path for path in output.glob("blocks-*/*/*") if path.is_file()).unlink()
+        status = worker.wait_for_outcome(worker.submit_job(job, **members))
+        assert status["state"] == "refused" and "Read-only file system" in status["error"]
+
+
+def test_worker_with_little_memory_uses_output(tmp_path):
+    def get_options(cache_name):
+        return ["--store", tmp_path / "store", "--cache-directory", tmp_path / cache_name, "--threads", 1]
+
+    job_path = generate_job(tmp_path / "input", 600_000, 16, "--files", 1)
+    update_job(job_path, tree={"max_depth": 1})
+    prepare_job(job_path, *get_options("first"), "--output", tmp_path / "output")
+    run_command("run", job_path, *get_options("empty"), "--memory-limit", "64MiB", "--report", tmp_path / "report.json")
+    input_bytes = sum(path.stat().st_size for path in tmp_path.glob("input/**/*.parquet"))
+    assert json.loads((tmp_path / "report.json").read_text())["input_bytes_read"] < input_bytes / 4
 
 
 def test_refuses_output_inside_input_and_malformed_id(cluster, job_path):

@@ -177,6 +177,11 @@ void OutputDirectory::create_shared_directory() const {
   if (is_s3()) return;
   const auto create_directory = [](const OutputDirectory& output) {
     output.check_volume();
+    // Existing blocks may be complete, and then need no write. run_shared_write refuses a needed one.
+    std::error_code error;
+    for (fs::directory_iterator entry(output.get_file_path(), error), end; entry != end; entry.increment(error)) {
+      if (entry->path().filename().string().starts_with("blocks-")) return;
+    }
     create_accessible_directory(output.get_file_path(), output.volume_);
   };
   run_operation(kOperationTimeout, create_directory, ConfinedDirectory::Creation::kIfAbsent);
