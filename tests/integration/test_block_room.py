@@ -9,6 +9,7 @@ import struct
 import pytest
 from deployment import Deployment
 from support.jobs import generate_job
+from support.program import wait_until
 
 WORKER_COUNT = 4
 ROW_COUNT = WORKER_COUNT << 18
@@ -58,6 +59,12 @@ class RoomCluster:
         path = worker.submit_job(self.job, kind=kind, parameters=parameters, worker_count=WORKER_COUNT)
         result = worker.wait_for_result(path)
         return result, worker.request_document(path)["details"], worker.request_document(path + "/report")
+
+    def count_written_bytes(self):
+        """Counts the blocks that have reached the disk since the last restart."""
+        pattern = re.compile(r"^exactsplit_block_written_bytes_total\S* (\S+)$", re.MULTILINE)
+        texts = [worker.send_request("GET", "/metrics").body.decode() for worker in self.workers]
+        return sum(float(pattern.search(text)[1]) for text in texts)
 
     def shuffle_blocks(self, **parameters):
         result, _, report = self.run_job("prepare", row_group_width=WORKER_COUNT, **parameters)
@@ -131,10 +138,12 @@ def test_repeated_searches_replace_incomplete_column_groups(wide_cluster):
 
     for directory in cluster.directories:
         erase_table_entries(directory, is_lost)
+    # Neither a search nor a stopping worker waits long for a busy disk. At this limit, the write queue of each worker
+    # has room for all of its blocks.
+    cluster.deployment.memory_limit = "2GiB"
     cluster.limit_room(1.15)
     reports = [cluster.run_job("train", reuse_histograms=False)[2] for _ in range(2)]
-    while reports[-1]["block_bytes_written"] > 0 and len(reports) < 5:  # A search does not wait long for a busy disk.
-        reports.append(cluster.run_job("train", reuse_histograms=False)[2])
+    wait_until(lambda: cluster.count_written_bytes() >= sum(report["block_bytes_written"] for report in reports))
     assert reports[0]["input_bytes_read"] > 0.15 * cluster.size_bytes
     cluster.limit_room(1.15)
     report = cluster.run_job("train")[2]

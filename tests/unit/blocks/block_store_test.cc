@@ -56,6 +56,11 @@ struct TestJob {
     return buffer;
   }
 
+  void insert_block(const BlockKey& key) {
+    blocks.insert_block(key, create_buffer(key));
+    if (awaits_each_write) blocks.wait_for_writes();
+  }
+
   bool find_block(const BlockKey& key) {
     const SharedBuffer block = blocks.find_block(key);
     if (block) {
@@ -74,7 +79,7 @@ struct TestJob {
       if (find_block(key)) {
         ++hit_count;
       } else {
-        blocks.insert_block(key, create_buffer(key));
+        insert_block(key);
       }
     }
     return hit_count;
@@ -82,6 +87,8 @@ struct TestJob {
 
   JobCache cache;
   JobBlocks blocks;
+  // Keeps the write queue empty. A search omits writes once it has waited a second for room in that queue.
+  bool awaits_each_write = false;
 };
 
 // The parameter is BlockStoreOptions::page_cache_bytes.
@@ -112,9 +119,10 @@ INSTANTIATE_TEST_SUITE_P(IoModes, BlockStoreTest, testing::Values(0, UINT64_MAX)
 TEST_P(BlockStoreTest, FindsBlocksAndTheirGroupsAfterRestart) {
   options_.disk_bytes *= 10'000;
   {
-    // A search would omit writes after waiting a second for a busy disk.
     TestWorker worker(options_);
-    EXPECT_EQ(TestJob(worker, /*is_preparation=*/true).scan_blocks("s", 400), 0);
+    TestJob job(worker);
+    job.awaits_each_write = true;
+    EXPECT_EQ(job.scan_blocks("s", 400), 0);
   }
   EXPECT_EQ(restart_and_scan("s", 401), 400);
   EXPECT_EQ(TestWorker(options_).store.get_column_groups("s").count(), 51);
@@ -203,19 +211,19 @@ TEST_P(BlockStoreTest, ReplacesEarlierEdgesInPreparationOrSecondSearch) {
 }
 
 // Each segment has 10 blocks, of which the later jobs use 5.
-TEST_P(BlockStoreTest, ReplacesUnusedBlocksOfUsedSegmentsInSecondJob) {
+TEST_P(BlockStoreTest, ReplacesUnusedBlocksOfUsedSegmentsInSecondSearch) {
   constexpr size_t kCount = 5 * kCapacity;
   options_.disk_bytes = 2 * kCount * get_charged_size(kBlockBytes) + 40 * kSegmentOverheadBytes;
   TestWorker worker(options_);
   {
-    TestJob job(worker, /*is_preparation=*/true);
-    for (size_t index = 0; index < 2 * kCount; ++index) {
-      const BlockKey key = create_key("s", index / 2, index % 2 == 0 ? "kept" : "unused");
-      job.blocks.insert_block(key, job.create_buffer(key));
-    }
+    TestJob job(worker);
+    job.awaits_each_write = true;
+    for (size_t index = 0; index < 2 * kCount; ++index)
+      job.insert_block(create_key("s", index / 2, index % 2 == 0 ? "kept" : "unused"));
   }
   for (const size_t expected_count : {size_t{0}, size_t{0}, kCount / 2}) {
-    TestJob job(worker, /*is_preparation=*/true);  // It waits for a busy disk.
+    TestJob job(worker);
+    job.awaits_each_write = true;
     EXPECT_EQ(job.scan_blocks("s", kCount, "kept"), kCount);
     EXPECT_NEAR(job.scan_blocks("s", kCount / 2, "new"), expected_count, 3);
   }
