@@ -49,32 +49,45 @@ struct FileMetadata {
   std::vector<RowGroup> row_groups;
 };
 
-// Calls `parse` with the memory for reading and parsing a footer of `footer_size` bytes. The worker's cache is charged
-// for what exceeds one inspection task.
-void run_with_footer_memory(const std::string& uri, uint64_t footer_size, const std::function<void()>& parse) {
-  // A column chunk has at least 28 bytes in the footer, and up to 88 in LeafChunk, ParquetChunk and ChunkTable.
-  constexpr uint64_t kMemoryPerFooterByte = 4;
-  // The refusal's limit also has room for the job's state, and for somewhat larger footers of other files.
-  constexpr uint64_t kRefusalMarginFactor = 2;
-  const uint64_t size_bytes = kMemoryPerFooterByte * footer_size;
-  const InspectionReservation reservation(uri, size_bytes);
+// Reserves the memory for `chunk_count` column chunks in all, before they are parsed.
+using ChunkReserver = std::function<void(uint64_t chunk_count)>;
+
+// Calls `parse` with the memory for reading a footer of `footer_size` bytes. The worker's cache is charged for what the
+// footer and its chunks need beyond one inspection task.
+void run_with_footer_memory(const std::string& uri, uint64_t footer_size,
+                            const std::function<void(const ChunkReserver&)>& parse) {
+  constexpr uint64_t kMemoryPerChunk = sizeof(LeafChunk) + sizeof(ParquetChunk) + 8;  // With its ChunkTable entry.
+  constexpr uint64_t kMinEncodedChunkBytes = 28;
+  const uint64_t max_chunk_count = footer_size / kMinEncodedChunkBytes;
+  const uint64_t max_size_bytes = footer_size + kMemoryPerChunk * max_chunk_count;
+  const InspectionReservation reservation(uri, max_size_bytes);
   bool is_parsed = false;
-  if (size_bytes > kMaxCsvTaskBytes) {
+  if (max_size_bytes > kMaxCsvTaskBytes) {
     // Unlike reserve_input_memory, this does not wait for threads that may be waiting for this footer.
     ObjectChunkCache::use_cache([&](JobCache& cache) {
-      cache.check_input_memory({.size_bytes = size_bytes - kMaxCsvTaskBytes,
-                                .max_size_bytes = kRefusalMarginFactor * size_bytes,
-                                .subject = "Parquet footers",
-                                .remedy = "write the files with fewer row groups"});
-      cache.resize_state_reservation(size_bytes - kMaxCsvTaskBytes);
-      parse();
+      uint64_t reserved_bytes = kMaxCsvTaskBytes;
+      const auto reserve_memory = [&](uint64_t size_bytes, uint64_t sufficient_bytes) {
+        if (size_bytes <= reserved_bytes) return;
+        cache.check_input_memory({.size_bytes = size_bytes - kMaxCsvTaskBytes,
+                                  .max_size_bytes = sufficient_bytes,
+                                  .subject = "Parquet footers",
+                                  .remedy = "write the files with fewer row groups"});
+        cache.resize_state_reservation(size_bytes - kMaxCsvTaskBytes);
+        reserved_bytes = size_bytes;
+      };
+      reserve_memory(footer_size, max_size_bytes);
+      parse([&](uint64_t chunk_count) {
+        const uint64_t size_bytes = footer_size + kMemoryPerChunk * std::min(chunk_count, max_chunk_count);
+        // The refusal's limit also has room for the job's state, and for somewhat larger footers of other files.
+        reserve_memory(size_bytes, size_bytes + size_bytes / 4);
+      });
       is_parsed = true;
     });
   }
-  if (!is_parsed) parse();
+  if (!is_parsed) parse([](uint64_t) {});
 }
 
-void read_footer_bytes(const FileReader& reader, const std::function<void(ByteView)>& parse) {
+void read_footer_bytes(const FileReader& reader, const std::function<void(ByteView, const ChunkReserver&)>& parse) {
   const uint64_t trailer_offset = std::max(reader.get_size(), kTrailerBytes) - kTrailerBytes;
   // A guess saves a second request. The files of one input have similar footers.
   static std::atomic<uint64_t> recent_footer_size = 0;
@@ -97,14 +110,14 @@ void read_footer_bytes(const FileReader& reader, const std::function<void(ByteVi
     throw parquet::ParquetException("footer_size=", footer_size, ", expected at most ", max_footer_size);
   constexpr uint64_t kMaxGuessedBytes = uint64_t{1} << 20;
   recent_footer_size = footer_size <= kMaxGuessedBytes ? footer_size : 0;
-  const auto read_and_parse = [&] {
+  const auto read_and_parse = [&](const ChunkReserver& reserve_chunks) {
     const uint64_t known_size = std::min<uint64_t>(footer_size, guessed_size);
     Bytes footer(footer_size, '\0');
     reader.read_into(trailer_offset - footer_size, std::span(footer).first(footer_size - known_size));
     tail.copy(footer.data() + footer_size - known_size, known_size, guessed_size - known_size);
-    parse(footer);
+    parse(footer, reserve_chunks);
   };
-  if (footer_size <= kMaxGuessedBytes) return read_and_parse();
+  if (footer_size <= kMaxGuessedBytes) return read_and_parse([](uint64_t) {});
   run_with_footer_memory(reader.get_uri(), footer_size, read_and_parse);
 }
 
@@ -135,22 +148,26 @@ LeafChunk parse_chunk(ThriftReader& reader) {
   return chunk;
 }
 
-RowGroup parse_row_group(ThriftReader& reader, size_t expected_chunk_count) {
+// Calls `announce_chunks` with the length of the list of chunks, before it parses them.
+RowGroup parse_row_group(ThriftReader& reader, size_t expected_chunk_count, const auto& announce_chunks) {
   enum : uint8_t { kChunks = 1, kRowCount = 3 };
   RowGroup group;
   group.chunks.reserve(expected_chunk_count);
   const ThriftIntegers fields = reader.read_struct([&](ThriftField field) {
     if (field != ThriftField{kChunks, ThriftType::kList}) return;
-    for (uint64_t count = reader.read_struct_count(); count > 0; --count) group.chunks.push_back(parse_chunk(reader));
+    const uint64_t chunk_count = reader.read_struct_count();
+    announce_chunks(chunk_count);
+    for (uint64_t index = 0; index < chunk_count; ++index) group.chunks.push_back(parse_chunk(reader));
   });
   group.row_count = fields.get_field(kRowCount);
   return group;
 }
 
-FileMetadata parse_metadata(ByteView bytes) {
+FileMetadata parse_metadata(ByteView bytes, const ChunkReserver& reserve_chunks) {
   enum : uint8_t { kSchema = 2, kRowCount, kRowGroups, kKeyValues, kWriterName };
   ThriftReader reader(bytes);
   FileMetadata metadata;
+  uint64_t total_chunk_count = 0;
   const ThriftIntegers fields = reader.read_struct([&](ThriftField field) {
     if (field == ThriftField{kSchema, ThriftType::kList})
       metadata.encoded_schema = reader.read_encoded_value(field.type);
@@ -160,7 +177,12 @@ FileMetadata parse_metadata(ByteView bytes) {
     if (field != ThriftField{kRowGroups, ThriftType::kList}) return;
     for (uint64_t count = reader.read_struct_count(); count > 0; --count) {
       const size_t chunk_count = metadata.row_groups.empty() ? 0 : metadata.row_groups.back().chunks.size();
-      metadata.row_groups.push_back(parse_row_group(reader, chunk_count));
+      metadata.row_groups.push_back(parse_row_group(reader, chunk_count, [&](uint64_t group_chunk_count) {
+        // The remaining row groups have as many, so that the first refusal names a limit for all of them.
+        reserve_chunks(total_chunk_count +
+                       std::min(count, kMaxFooterBytes) * std::min(group_chunk_count, kMaxFooterBytes));
+        total_chunk_count += group_chunk_count;
+      }));
     }
   });
   if (metadata.encoded_schema.empty()) throw parquet::ParquetException("the schema is missing");
@@ -300,8 +322,8 @@ ParquetFooter read_parquet_footer(const FileReader& reader, FooterCaching cachin
   try {
     ParquetFooter footer;
     bool is_kept = caching == FooterCaching::kFindAndKeep && may_be_kept;
-    read_footer_bytes(reader, [&](ByteView bytes) {
-      footer = convert_metadata(parse_metadata(bytes), reader.get_size());
+    read_footer_bytes(reader, [&](ByteView bytes, const ChunkReserver& reserve_chunks) {
+      footer = convert_metadata(parse_metadata(bytes, reserve_chunks), reader.get_size());
       footer.checksum = compute_checksum(bytes);
       is_kept = is_kept && (reader.is_remote() || bytes.size() >= kMinKeptBytes);
     });
