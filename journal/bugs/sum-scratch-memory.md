@@ -8,8 +8,8 @@
 so a tile has up to 16, and two for each thread, where the credit counts one.
 
 **Fix.** The shard that ends a partial sum is summed column by column while it is read. That alone gave 1,117 MiB. Tiles with sums are now small enough for all
-their copies to fit in a quarter of the cache, and each pass reserves those and its threads' row state. The peak is 945 MiB.
+their copies to fit in a third of the cache. The peak is 970 MiB. A reservation for them was [removed again](sum-reservation-cost.md).
 
 **Test.** `test_sums_of_amounts_are_charged` in `tests/integration/test_uncharged_memory.py`, and `tests/integration/test_random_limits.py`.
 
-**Cost.** If the row state exceeds the cache, more tiles recompute it. The cache holds less during a pass.
+**Cost.** If the row state exceeds the cache, more tiles recompute it on workers with several threads.

@@ -11,7 +11,7 @@ from delta_logs import TYPE_NAMES, DeltaLog, create_metadata
 from deployment import Deployment, replace_input
 from support.jobs import create_job, create_table
 from test_input_memory import create_parquet_job, create_texts
-from worker_usage import assert_job_fits
+from worker_usage import assert_job_fits, run_within_memory_limit
 
 
 @pytest.fixture
@@ -29,6 +29,21 @@ def test_sums_of_amounts_are_charged(deployment):
     job |= {"manifest": manifest, "tree": {"criterion": "euclidean", "max_depth": 1}}
     job["outcome"] = {"column": "uplift_score", "resolution": "0.000001"}
     assert_job_fits(deployment, 512, job)
+
+
+def test_sums_of_amounts_leave_the_cache_to_row_state_and_blocks(deployment):
+    """The blocks are read 10 times, and 18 times if a pass reserves the memory for all possible partial sums."""
+    deployment.thread_count, deployment.memory_limit = 2, "256MiB"
+    job = deployment.generate_job("--job-only", "--treatments", 8, row_count=3_000_000, feature_count=4)
+    job = {key: job[key] for key in ("input", "treatment", "features")}
+    job["tree"] = {"criterion": "euclidean", "max_depth": 6}
+    job["outcome"] = {"column": "uplift_score", "resolution": "0.000001"}
+    worker = deployment.start_worker()
+    job_path = worker.submit_job(job)
+    worker.wait_for_result(job_path)
+    report = worker.request_document(job_path + "/report")
+    block_bytes = 21_400_000
+    assert report["block_bytes_read"] < 14 * block_bytes
 
 
 def test_texts_of_strata_are_charged(deployment):
@@ -83,6 +98,17 @@ def test_parquet_footer_is_charged(deployment, tmp_path):
     pq.write_table(pa.table(columns | {"y": np.arange(row_count) % 2}), path, row_group_size, compression="none")
     job = {"input": {"paths": [str(path)]}, "label": {"column": "y"}, "features": ["x0"], "tree": {"max_depth": 1}}
     assert_job_fits(deployment, 64, job)
+
+
+def test_parquet_footer_with_statistics_is_charged_only_for_its_chunks(deployment, tmp_path):
+    """The footer has 11 MB, and 94 bytes for each column chunk."""
+    row_count, row_group_size = 600, 10
+    columns = {f"x{index}": np.arange(row_count, dtype="float32") for index in range(2000)}
+    path = tmp_path / "rows.parquet"
+    pq.write_table(pa.table(columns | {"y": np.arange(row_count) % 2}), path, row_group_size)
+    job = {"input": {"paths": [str(path)]}, "label": {"column": "y"}, "features": ["x0"], "tree": {"max_depth": 1}}
+    status = run_within_memory_limit(deployment, 96, job)
+    assert status.get("state") == "succeeded", status
 
 
 @pytest.mark.xfail(strict=True, reason="the inventory keeps the column names of each file without rows")

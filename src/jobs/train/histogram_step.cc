@@ -27,16 +27,6 @@ std::vector<HistogramTile> plan_step_tiles(const HistogramStepInput& input) {
   return plan_tiles(plan_input, input.columns, sizes);
 }
 
-std::optional<Reservation> reserve_counting_memory(const BinSource& source, std::span<const HistogramTile> tiles) {
-  uint64_t size_bytes = estimate_counting_bytes(create_tile_plan_input(source, /*is_first_pass=*/false), tiles);
-  // Cached data makes what room it can.
-  for (; size_bytes >= kMebibyte; size_bytes -= size_bytes / 8) {
-    if (std::optional<Reservation> reservation = source.get_context().cache->try_reserve(size_bytes))
-      return reservation;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 HistogramStep::HistogramStep(HistogramStepInput input)
@@ -45,7 +35,6 @@ HistogramStep::HistogramStep(HistogramStepInput input)
       statistic_(create_statistic(context_.job->settings)),
       max_bin_count_(find_max_bin_count(input_.columns)),
       tiles_(plan_step_tiles(input_)),
-      counting_charge_(reserve_counting_memory(input_.source, tiles_)),
       cache_({input_.source, *input_.tree, input_.columns, input_.sibling_sets, input_.max_searched_depth,
               input_.needs_wide_counts}),
       layout_(create_layout()),

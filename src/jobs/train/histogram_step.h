@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "cache/cache.h"
 #include "counting/statistic.h"
 #include "jobs/train/tile_finalizer.h"
 #include "jobs/train/tile_plan.h"
@@ -75,7 +74,6 @@ class HistogramStep : public Step, public BlockLoading {
   StatisticPointer statistic_;
   uint32_t max_bin_count_;
   std::vector<HistogramTile> tiles_;
-  std::optional<Reservation> counting_charge_;
   HistogramCache cache_;
   std::optional<CountingClaim> claim_;  // Unless the job has turned reuse off.
   StepLayout layout_;

@@ -84,15 +84,16 @@ TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
           .min_node_set_limit = kMinNodeSetLimit * std::min(task_count, parallel_task_count) / parallel_task_count};
 }
 
-// With sums, nearly every shard yields a partial sum. Each thread holds two, and a tile merges eight while it collects
-// the next eight.
-uint64_t count_partial_copies(const ClusterShape& cluster) { return 2 * cluster.thread_count + 16; }
-
-uint64_t get_max_partial_copy_bytes(const ClusterShape& cluster) { return cluster.cache_bytes / 4; }
-
+// With sums, nearly every shard yields a partial sum. Each thread holds two, and a tile merges eight while the other
+// threads add up to eight more. ResidentMemoryMonitor evicts cached data for the copies that exist. A reservation for
+// all possible ones would displace row state that fits (journal/bugs/sum-reservation-cost.md).
 TileLimits fit_partial_copies(const TilePlanInput& input, TileLimits limits) {
   if (!input.has_sums) return limits;
-  const uint64_t max_bytes = get_max_partial_copy_bytes(input.cluster) / count_partial_copies(input.cluster);
+  constexpr uint64_t kMergedCopyCount = 8;
+  constexpr uint64_t kCopyCacheDivisor = 3;
+  const uint64_t thread_count = input.cluster.thread_count;
+  const uint64_t copy_count = 2 * thread_count + kMergedCopyCount + std::min(kMergedCopyCount, thread_count - 1);
+  const uint64_t max_bytes = input.cluster.cache_bytes / kCopyCacheDivisor / copy_count;
   limits.partial_bytes = std::min(limits.partial_bytes, max_bytes);
   limits.batch_bytes = std::min(limits.batch_bytes, max_bytes);
   return limits;
@@ -224,17 +225,6 @@ TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass
           .state_bytes_per_row = kShardStateBytesPerRow + (context.job->settings.sums ? kSumStateBytesPerRow : 0),
           .has_adjacent_groups = context.dataset->is_remote(),
           .has_sums = context.job->settings.sums.has_value()};
-}
-
-uint64_t estimate_counting_bytes(const TilePlanInput& input, std::span<const HistogramTile> tiles) {
-  if (!input.has_sums) return 0;
-  const ClusterShape& cluster = input.cluster;
-  uint64_t partial_bytes = 0;
-  for (const HistogramTile& tile : tiles) partial_bytes = std::max(partial_bytes, tile.layout.partial_bytes);
-  const uint64_t member_row_count = input.input_row_count / cluster.worker_count * cluster.row_group_width;
-  // A thread holds the state of its shard also if the cache has no room for it.
-  return kSumStateBytesPerRow * std::min(member_row_count, cluster.thread_count * cluster.shard_rows) +
-         std::min(count_partial_copies(cluster) * partial_bytes, get_max_partial_copy_bytes(cluster));
 }
 
 uint32_t find_max_bin_count(ColumnSpan columns) {

@@ -43,9 +43,6 @@ struct TilePlanInput {
 
 TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass);
 
-// Returns what a member's threads need beyond their scratch memory to count `tiles`.
-uint64_t estimate_counting_bytes(const TilePlanInput& input, std::span<const HistogramTile> tiles);
-
 uint32_t find_max_bin_count(ColumnSpan columns);
 
 // Returns the index in its row group of each column's holder, if the members are equally fast and have dealt the column
