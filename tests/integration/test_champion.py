@@ -132,6 +132,17 @@ def test_compacted_table_shows_no_improvement(cluster, policies, tmp_path, suffi
     check_replaced_files_show_no_improvement(cluster, [policies[0], policy_path, f"{table_path}{suffix}"])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="training locations are compared without resolving links")
+def test_link_to_compacted_directory_shows_no_improvement(cluster, policies, tmp_path):
+    policy_path = train_policy(cluster, tmp_path, create_rows(3))
+    directory = tmp_path / "data"
+    for path in directory.iterdir():
+        path.unlink()
+    pd.concat([create_rows(3), create_rows(4, row_count=500)]).to_parquet(directory / "compacted.parquet", index=False)
+    (tmp_path / "current").symlink_to(directory)
+    check_replaced_files_show_no_improvement(cluster, [policies[0], policy_path, tmp_path / "current"])
+
+
 def test_compacted_directory_shows_no_improvement_but_new_file_does(cluster, policies, tmp_path):
     policy_path = train_policy(cluster, tmp_path, create_rows(3))
     directory = tmp_path / "data"
