@@ -334,6 +334,24 @@ def test_no_credentials_start_a_store_in_private_mount_point(job_path, tmp_path)
     run_command("run", job_path, *options, exit_code=2)
 
 
+@mark_open_bug("An empty mount point equals a new cluster directory")
+def test_no_credentials_start_a_cluster_in_empty_mount_point(create_cluster):
+    cluster = create_cluster("mount")
+    cluster.directory.mkdir(mode=0o755)
+    with pytest.raises(AssertionError, match="mount its volume"):
+        cluster.start_workers()
+
+
+@mark_open_bug("The bucket of a server without its volume equals a new bucket")
+def test_no_credentials_start_a_store_in_empty_bucket(job_path, tmp_path):
+    options = ["--threads", 1, "--credentials", tmp_path / "credentials", "--store", f"s3://{BUCKET}/store"]
+    with run_minio(tmp_path / "minio") as variables:
+        process = start_command("run", job_path, *options, env=os.environ | variables)
+        _, error = process.communicate()
+    assert process.returncode in (0, 2), error
+    check_promise(process.returncode == 2, "the result was saved in the empty bucket")
+
+
 def test_first_use_of_empty_cluster_directory_is_one_command(create_cluster):
     cluster = create_cluster("cluster")
     cluster.directory.mkdir(mode=0o755)

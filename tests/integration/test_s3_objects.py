@@ -6,7 +6,7 @@ import json
 import re
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pyarrow as pa
@@ -17,6 +17,7 @@ from pyarrow.fs import FileSelector
 from s3_fault_proxy import FaultHandler, run_fault_proxy
 from s3_servers import BUCKET, REQUESTS_PER_READ
 from support.jobs import create_job, create_table
+from support.open_bugs import check_promise, mark_open_bug
 from support.program import run_command, wait_until
 
 JOB = create_job(input={"paths": [f"s3://{BUCKET}/table/input"]})
@@ -402,3 +403,31 @@ def test_stalled_s3_inventory_does_not_delay_local_inventory(proxy, deployment, 
             is_released.set()
         # It would have failed if the local inventory had waited for its timeout.
         assert s3_request.result()["row_count"] == 200_000
+
+
+@mark_open_bug("a stalled inspection keeps its share of the memory for S3 objects")
+def test_stalled_s3_inventory_does_not_delay_inventory_of_other_object(proxy, deployment):
+    for name in ("input", "other"):
+        proxy.put_object(f"table/{name}/rows.csv", b"x,y\n" + (b"7" * 61 + b",1\n") * 200_000)
+    is_stalled, is_released = threading.Event(), threading.Event()
+
+    def serve_request(handler):
+        if handler.operation == "GET" and handler.key.startswith("table/input/"):
+            is_stalled.set()
+            is_released.wait()
+        handler.forward_request()
+
+    proxy.serve_request = serve_request
+    deployment.memory_limit = "64MiB"
+    worker = deployment.start_worker()
+    with ThreadPoolExecutor() as executor:
+        try:
+            executor.submit(worker.request_document, "/v1/inventories", {"job": JOB})
+            wait_until(is_stalled.is_set)
+            other_job = replace_input(JOB, paths=[f"s3://{BUCKET}/table/other"])
+            request = executor.submit(worker.request_document, "/v1/inventories", {"job": other_job})
+            has_ended = bool(wait([request], timeout=4).done)  # The stalled read times out after 10 s.
+        finally:
+            is_released.set()
+        assert request.result()["row_count"] == 200_000
+    check_promise(has_ended, "the inventory waits for the stalled object")
