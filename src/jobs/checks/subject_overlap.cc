@@ -71,7 +71,7 @@ class SubjectSampleStep final : public SummaryStep {
 };
 
 // Returns the training rows of each of `subjects`. Their labels and treatments need not be valid.
-Counters count_training_rows(const JobContext& context, const DistinctSample::Entries& subjects, RowRange shard) {
+Counters count_subject_rows(const JobContext& context, const DistinctSample::Entries& subjects, RowRange shard) {
   std::vector<std::string> column_names = {context.job->settings.treatment.subject_column.value()};
   for (const FilterCondition& condition : context.job->settings.filter) column_names.push_back(condition.column);
   return sum_chunk_counters(context, shard, column_names, subjects.size(), [&](RowRange rows, Counters& counters) {
@@ -98,7 +98,7 @@ std::unique_ptr<Step> SubjectOverlap::create_step(double progress) const {
   return create_cached_step(
       std::make_unique<CounterStep>(
           "subjects", ProgressRange{progress, progress},
-          std::bind_front(count_training_rows, std::cref(training_context_), std::cref(*subjects_))),
+          std::bind_front(count_subject_rows, std::cref(training_context_), std::cref(*subjects_))),
       context_, "overlap" + description + compute_row_class_digest(training_context_));
 }
 
