@@ -27,7 +27,7 @@ REQUIRED_KINDS = {
     ("LIST", "store", 200),
     ("DELETE", "store", 204),
     ("LIST", "output", 200),
-    ("GET", "output", 200),
+    ("GET", "output", 206),
     ("PUT", "output", 200),
     ("PUT", "output", 412),
 }
