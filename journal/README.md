@@ -48,6 +48,7 @@ reviewers in these entries are model instances that did not write the code in qu
 - [Reading from a throttled S3](s3-throttling.md)
 - [The CPU time and the number of requests to S3](s3-reads.md)
 - [Large ranges from many S3 objects](s3-ranges.md)
+- [Read windows](read-windows.md)
 - [AWS profiles: keys, processes and endpoints](aws-profiles.md)
 - [The SDK's credential chain does not replace our provider](aws-credential-chain.md)
 - [Only process isolation bounds the workers that a crashing file ends](reader-isolation.md)
