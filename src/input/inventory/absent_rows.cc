@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <cstdlib>
+#include <ctime>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -51,6 +53,9 @@ RangeSet find_deleted_rows_in_directory(int directory, const DirectoryFiles& fil
   struct stat status{};
   if (::fstat(directory, &status) != 0 || !has_pinned_file(directory, files.other_files)) return {};
   const PosixTime directory_time = convert_posix_status(status, /*has_inode=*/true).change_time;
+  // A symbolic link that is being replaced returns with its target's version.
+  constexpr int64_t kMinAbsenceSeconds = 5;
+  if (std::abs(std::time(nullptr) - directory_time.seconds) <= kMinAbsenceSeconds) return {};
   RangeSet rows;
   for (const auto& [file, file_rows] : files.absent_files) {
     // A snapshot or a cache from before the file's creation has an earlier change time.
