@@ -425,7 +425,7 @@ void BlockStore::remove_segment(const SegmentPointer& segment) {
 
 uint64_t BlockStore::compute_excess_bytes(uint64_t size_bytes, uint64_t available_bytes) const {
   const uint64_t used_bytes = index_.get_disk_bytes() + cache_.get_disk_tier().get_table().get_used_bytes() +
-                              TemporaryFilePool::get_instance().get_used_bytes();
+                              TemporaryFilePool::get_instance().get_charged_bytes();
   return std::max({subtract_or_zero(used_bytes + size_bytes, options_.disk_bytes),
                    subtract_or_zero(queued_write_bytes_ + size_bytes, available_bytes + queued_removal_bytes_)});
 }
@@ -434,7 +434,7 @@ void BlockStore::evict_idle_files(uint64_t size_bytes) {
   TemporaryFilePool& pool = TemporaryFilePool::get_instance();
   const uint64_t other_bytes =
       index_.get_disk_bytes() + cache_.get_disk_tier().get_table().get_used_bytes() + size_bytes;
-  if (pool.get_used_bytes() > subtract_or_zero(options_.disk_bytes, other_bytes)) pool.evict_files(other_bytes);
+  if (pool.get_charged_bytes() > subtract_or_zero(options_.disk_bytes, other_bytes)) pool.evict_files(other_bytes);
 }
 
 bool BlockStore::make_room(BlockUsage* usage, uint64_t size_bytes) {
@@ -486,7 +486,7 @@ bool BlockStore::can_insert_block(BlockUsage& usage, uint64_t size_bytes, bool e
 
 uint64_t BlockStore::get_used_bytes() const {
   const std::lock_guard lock(mutex_);
-  return index_.get_disk_bytes() + TemporaryFilePool::get_instance().get_used_bytes();
+  return index_.get_disk_bytes() + TemporaryFilePool::get_instance().get_charged_bytes();
 }
 
 uint64_t BlockStore::sum_cached_bytes() const {
@@ -509,19 +509,23 @@ void BlockStore::evict_excess() {
     statistics_.evicted_bytes += segment->size_bytes;
     remove_segment(segment);
   }
-  if (get_excess_bytes() != 0) spilled_entries.erase_entries_with_prefix("");
+  if (get_excess_bytes() != 0) spilled_entries.evict_running_entries(get_excess_bytes());
   lock.unlock();
   wait_for_writes(kStopTimeout);
 }
 
 uint64_t BlockStore::sum_evictable_bytes(uint64_t max_bytes) const {
   const std::lock_guard lock(mutex_);
-  return index_.sum_evictable_bytes(max_bytes);
+  return index_.sum_evictable_bytes(max_bytes) + TemporaryFilePool::get_instance().sum_evictable_bytes();
 }
 
 void BlockStore::evict_bytes(uint64_t size_bytes) {
   std::unique_lock lock(mutex_);
-  const uint64_t max_bytes = subtract_or_zero(index_.get_disk_bytes(), size_bytes);
+  const TemporaryFilePool& pool = TemporaryFilePool::get_instance();
+  const uint64_t file_bytes = pool.get_charged_bytes();
+  evict_idle_files(size_bytes);
+  const uint64_t released_bytes = subtract_or_zero(file_bytes, pool.get_charged_bytes());
+  const uint64_t max_bytes = subtract_or_zero(index_.get_disk_bytes() + released_bytes, size_bytes);
   while (index_.get_disk_bytes() > max_bytes && evict_segment(nullptr)) {
   }
   lock.unlock();

@@ -260,6 +260,16 @@ void EntryTable::evict_finished_entries(uint64_t size_bytes) {
   }
 }
 
+void EntryTable::evict_running_entries(uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  VictimSelection selection(size_bytes);
+  for (const Owner* owner : sort_running_owners()) selection.select_entries(*owner, UINT64_MAX);
+  for (const Entry* victim : selection.get_victims()) {
+    remove_entry(entries_by_key_.find(victim->key));
+    ++eviction_count_;
+  }
+}
+
 uint64_t EntryTable::sum_finished_bytes() const {
   const std::lock_guard lock(mutex_);
   uint64_t size_bytes = 0;

@@ -67,6 +67,8 @@ class EntryTable {
   // Erases up to about `size_bytes` of the entries of finished jobs.
   void evict_finished_entries(uint64_t size_bytes);
   [[nodiscard]] uint64_t sum_finished_bytes() const;
+  // Erases up to about `size_bytes` of the entries of running jobs, the largest job's first.
+  void evict_running_entries(uint64_t size_bytes);
 
   // See Cache::lower_entry_limit. The limit is at least 16 MiB, and exempts high-priority entries of running jobs.
   void lower_entry_limit(uint64_t size_bytes);

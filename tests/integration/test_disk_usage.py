@@ -8,8 +8,9 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.csv
+import pytest
 from deployment import Deployment
-from support.program import wait_until
+from support.program import UNSHARE, wait_until
 from worker_memory import MEBIBYTE
 from worker_usage import has_job_ended
 
@@ -68,9 +69,42 @@ def test_decoded_csv_over_disk_limit_is_refused_with_sufficient_limit(tmp_path):
     job = create_compressed_job(tmp_path, file_count=1, row_count=400_000)
     with Deployment(tmp_path) as deployment:
         worker = start_limited_worker(deployment)
+        worker.run_job(deployment.generate_job(row_count=100_000, feature_count=20), kind="prepare")
         limit = re.search(r"raise --disk-limit to at least (\d+MiB)", run_within_limit(worker, job)["error"])[1]
+        assert measure_block_mib(tmp_path) > 0.7 * LIMIT_MIB
         worker.stop_process()
         assert json.loads(deployment.start_worker("--disk-limit", limit).run_job(job))["row_count"] == 400_000
+
+
+@pytest.mark.parametrize("is_acceptor_limited", [False, True])
+def test_worker_without_disk_room_leaves_decoded_csv_to_another(tmp_path, is_acceptor_limited):
+    job = create_compressed_job(tmp_path, file_count=4, row_count=100_000)
+    with Deployment(tmp_path) as deployment:
+        workers = [deployment.start_worker(), start_limited_worker(deployment)]
+        wait_until(lambda: all(len(worker.list_worker_addresses()) == 2 for worker in workers))
+        assert json.loads(workers[is_acceptor_limited].run_job(job, worker_count=2))["row_count"] == 400_000
+
+
+def test_decoded_csv_is_refused_if_no_worker_has_disk_room(tmp_path):
+    job = create_compressed_job(tmp_path, file_count=2, row_count=100_000)
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        inventory = worker.request_document("/v1/inventories", {"job": job})["digest"]
+        worker.stop_process()
+        workers = [start_limited_worker(deployment, "--failure-timeout", "1s") for _ in range(2)]
+        wait_until(lambda: all(len(worker.list_worker_addresses()) == 2 for worker in workers))
+        for cited_members in ({}, {"inventory": inventory}):
+            status = run_within_limit(workers[0], job | {"input": job["input"] | cited_members})
+            assert status["state"] == "refused" and "raise --disk-limit" in status["error"]
+
+
+def test_default_limit_of_full_cache_directory_allows_decoded_csv(tmp_path):
+    job = create_compressed_job(tmp_path, file_count=1, row_count=100_000)
+    (cache_directory := tmp_path / "cache").mkdir()
+    launcher = [*UNSHARE, "--mount", "sh", "-c", 'mount -t tmpfs -o size=8m none "$0" && exec "$@"', cache_directory]
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker("--cache-directory", cache_directory, launcher=launcher)
+        assert json.loads(worker.run_job(job))["row_count"] == 100_000
 
 
 def test_decoded_files_and_blocks_share_disk_limit(tmp_path):
@@ -82,6 +116,32 @@ def test_decoded_files_and_blocks_share_disk_limit(tmp_path):
         assert measure_block_mib(tmp_path) > 0.7 * LIMIT_MIB
         assert run_within_limit(worker, job)["state"] == "succeeded"
         wait_until(lambda: measure_unlinked_mib(worker) + measure_block_mib(tmp_path) <= LIMIT_MIB)
+
+
+def test_idle_decoded_files_yield_to_parsed_columns(tmp_path):
+    """The text takes 126 MiB. The parsed columns take 92 MiB, which exceeds the memory of the cache."""
+    features = [f"f{index}" for index in range(10)]
+    paths = [tmp_path / f"rows{index}.csv.zst" for index in range(8)]
+    for index, path in enumerate(paths):
+        numbers = np.arange(150_000) + index
+        columns = {name: numbers % 9 + 0.1 for name in features} | {
+            "y": numbers % 2,
+            "note": pa.repeat("n" * 65, 150_000),
+        }
+        with pa.output_stream(path) as stream:
+            pyarrow.csv.write_csv(pa.table(columns), stream)
+    job = {"input": {"paths": list(map(str, paths))}, "label": {"column": "y"}, "features": features}
+
+    def measure_read_bytes(disk_limit):
+        (directory := tmp_path / disk_limit).mkdir()
+        with Deployment(directory) as deployment:
+            deployment.memory_limit = "96MiB"
+            worker = deployment.start_worker("--cache-directory", directory, "--disk-limit", disk_limit)
+            worker.run_job(job | {"max_bins": 16, "tree": {"max_depth": 1}})
+            return int(re.search(r"rchar: (\d+)", Path(f"/proc/{worker.process.pid}/io").read_text())[1])
+
+    read_bytes, reference_bytes = measure_read_bytes("130MiB"), measure_read_bytes("1GiB")
+    assert read_bytes < 2 * reference_bytes
 
 
 def test_small_compressed_csv_needs_no_disk(tmp_path):

@@ -22,6 +22,7 @@ namespace {
 constexpr uint64_t kPageBytes = uint64_t{64} << 10;
 // Such content is accepted at any disk limit, because each read can afford to decode it.
 constexpr uint64_t kMaxUnstoredBytes = uint64_t{4} << 20;
+constexpr std::string_view kDiskLimitRemedy = "raise --disk-limit to at least";
 
 class Utf8Converter {
  public:
@@ -81,7 +82,8 @@ class DecodedFile final : public DecodedContent {
       size_ = offset + page.size();
       check_decoded_size(reader, size_);
       checksums_.push_back(compute_checksum(page));
-      has_room = has_room && pool_.try_grow_file(*file, size_);
+      // The content may turn out not to fit at all.
+      has_room = has_room && pool_.try_grow_file(*file, size_, /*displaces_sharer=*/false);
       while (has_room && !page.empty()) {
         const ssize_t size = ::write(file->descriptor, page.data(), page.size());
         if (size == 0 || (size < 0 && errno != EINTR)) throw_io_error(reader, size == 0 ? EIO : errno);
@@ -90,11 +92,11 @@ class DecodedFile final : public DecodedContent {
     });
     // Two partial files could keep each other from ever being complete.
     if (!has_room) pool_.remove_file(file);
-    if (size_ > std::max(pool_.get_disk_limit(), kMaxUnstoredBytes)) {
+    if (pool_.is_limit_strict() && size_ > std::max(pool_.get_disk_limit(), kMaxUnstoredBytes)) {
       throw_refused(
-          "cannot decode file {}: its text has {} bytes, but --disk-limit is {} bytes; raise --disk-limit to at least "
-          "{}MiB, or save the file as UTF-8, plain or in gzip",
-          quote_text(reader.get_uri()), size_, pool_.get_disk_limit(), ((size_ - 1) >> 20) + 1);
+          "cannot decode file {}: its text has {} bytes, but --disk-limit is {} bytes; {} {}MiB, or save the file as "
+          "UTF-8, plain or in gzip",
+          quote_text(reader.get_uri()), size_, pool_.get_disk_limit(), kDiskLimitRemedy, ((size_ - 1) >> 20) + 1);
     }
   }
 
@@ -104,7 +106,7 @@ class DecodedFile final : public DecodedContent {
     const std::lock_guard lock(repair_mutex_);
     if (try_read_pages(*file, offset, destination)) return;
     // `destination` is filled from memory, because the disk may corrupt or reject the rewritten pages too.
-    const bool has_room = pool_.try_grow_file(*file, size_);
+    const bool has_room = pool_.try_grow_file(*file, size_, /*displaces_sharer=*/true);
     const uint64_t end_offset = (offset + destination.size() + kPageBytes - 1) / kPageBytes * kPageBytes;
     const uint64_t expected_size = has_room ? size_ : std::min(size_, end_offset);
     uint64_t decoded_size = 0;
@@ -206,6 +208,11 @@ std::shared_ptr<const DecodedContent> decode_to_temporary_file(const FileReader&
   const auto file = std::make_shared<DecodedFile>(compression, encoding);
   file->write_content(reader, prefix_size);
   return file;
+}
+
+bool is_disk_limit_refusal(const Error& error) {
+  return error.get_kind() == ErrorKind::kRefused && error.get_cause() == ErrorCause::kUnspecified &&
+         std::string_view(error.what()).find(kDiskLimitRemedy) != std::string_view::npos;
 }
 
 }  // namespace exactsplit

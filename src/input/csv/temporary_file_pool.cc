@@ -12,6 +12,13 @@
 #include "common/descriptor_budget.h"
 
 namespace exactsplit {
+namespace {
+
+bool is_file_expired(const TemporaryFile& file) {
+  return TemporaryFile::Clock::now() - file.last_use_time.load() > file.write_duration.load();
+}
+
+}  // namespace
 
 TemporaryFile::TemporaryFile() {
   std::string path = std::filesystem::temp_directory_path() / "exactsplit-XXXXXX";
@@ -47,22 +54,34 @@ void TemporaryFilePool::set_sharer(Sharer sharer) {
   sharer_ = std::move(sharer);
 }
 
-bool TemporaryFilePool::try_grow_file(TemporaryFile& file, uint64_t size_bytes) {
+bool TemporaryFilePool::try_grow_file(TemporaryFile& file, uint64_t size_bytes, bool displaces_sharer) {
   constexpr uint64_t kEvictionIntervalBytes = uint64_t{1} << 20;
   const std::lock_guard sharer_lock(sharer_mutex_);
   if (size_bytes <= file.size_bytes) return true;
   const uint64_t growth_bytes = size_bytes - file.size_bytes;
-  const uint64_t other_bytes = growth_bytes + (sharer_.get_used_bytes ? sharer_.get_used_bytes() : 0);
-  const bool lacks_room = used_bytes_ + other_bytes > disk_limit_;
+  const uint64_t other_bytes =
+      growth_bytes + (is_limit_strict_ && sharer_.get_used_bytes ? sharer_.get_used_bytes() : 0);
+  const bool lacks_room = is_limit_strict_ && used_bytes_ + other_bytes > disk_limit_;
   if (lacks_room || size_bytes / kEvictionIntervalBytes != file.size_bytes / kEvictionIntervalBytes)
     evict_files(other_bytes);
   std::unique_lock lock(mutex_);
-  if (file.is_removed || used_bytes_ + growth_bytes > disk_limit_) return false;
+  const uint64_t required_bytes = used_bytes_ + (displaces_sharer ? growth_bytes : other_bytes);
+  if (file.is_removed || (is_limit_strict_ && required_bytes > disk_limit_)) return false;
   used_bytes_ += growth_bytes;
   file.size_bytes = size_bytes;
   lock.unlock();
   if (lacks_room && sharer_.evict_excess) sharer_.evict_excess();
   return true;
+}
+
+uint64_t TemporaryFilePool::sum_evictable_bytes() {
+  if (get_charged_bytes() == 0) return 0;
+  const std::lock_guard lock(mutex_);
+  uint64_t size_bytes = 0;
+  for (const std::shared_ptr<TemporaryFile>& file : files_) {
+    if (file.use_count() == 1 && is_file_expired(*file)) size_bytes += file->size_bytes;
+  }
+  return size_bytes;
 }
 
 void TemporaryFilePool::evict_files(uint64_t other_bytes) {
@@ -82,8 +101,7 @@ void TemporaryFilePool::evict_files(uint64_t other_bytes) {
     if (files_[index].use_count() == 1) idle_file_indices.emplace(files_[index]->last_use_time, index);
   }
   for (const auto& [last_use_time, index] : idle_file_indices) {
-    const bool is_expired = TemporaryFile::Clock::now() - last_use_time > files_[index]->write_duration.load();
-    if (!lacks_descriptor() && (used_bytes_ <= max_bytes || !is_expired)) continue;
+    if (!lacks_descriptor() && (used_bytes_ <= max_bytes || !is_file_expired(*files_[index]))) continue;
     used_bytes_ -= files_[index]->size_bytes;
     files_[index]->is_removed = true;
     evicted_files.push_back(std::move(files_[index]));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "input/csv/decoded_file.h"
 #include "input/dataset.h"
 #include "input/paths/file_uri.h"
 #include "jobs/apply/output_directory.h"
@@ -51,7 +52,17 @@ bool JobErrorHandler::has_output_error() const {
   return error && is_output_error(*error);
 }
 
+// The worker gets rows again soon only if no other one can read them. Stolen rows show nothing.
+bool JobErrorHandler::record_disk_refusal(uint64_t epoch, RowRange shard) {
+  constexpr size_t kMaxEpochCount = 3;
+  if (shard.empty() || policy_.get_assigned_rows().contains(shard.begin)) disk_refusal_epochs_.insert(epoch);
+  return context_.count_workers() > 1 && disk_refusal_epochs_.size() <= kMaxEpochCount;
+}
+
 void JobErrorHandler::handle_task_error(StepToken token, const Error& error, RowRange shard) {
+  // Its other shards are likely to fail alike, so it declines all rows.
+  if (is_disk_limit_refusal(error) && record_disk_refusal(token.epoch, shard))
+    return handle_task_error(token, Error(ErrorKind::kUnavailable, error.what()), /*shard=*/{});
   if (is_unavailability(error)) {
     // A worker that cannot load the job cannot read any of its rows.
     const Plan& plan = *context_.get_state().plan;

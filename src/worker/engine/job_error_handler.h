@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "worker/engine/error_policy.h"
 #include "worker/engine/host_context.h"
 
@@ -25,8 +27,12 @@ class JobErrorHandler {
   [[nodiscard]] bool has_output_error() const;
 
  private:
+  // Returns whether other workers should still try the rows of a task that exceeded this worker's disk limit.
+  bool record_disk_refusal(uint64_t epoch, RowRange shard);
+
   const HostContext& context_;
   ErrorPolicy policy_;
+  std::set<uint64_t> disk_refusal_epochs_;
 };
 
 }  // namespace exactsplit

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "common/canonical_json.h"
+#include "input/csv/decoded_file.h"
 #include "input/inspection/column_order.h"
 #include "input/inspection/duplicate_files.h"
 #include "input/inspection/named_table_files.h"
@@ -147,7 +148,9 @@ Inventory FileInspector::build_viewed_inventory(const nlohmann::json& job_docume
   const bool has_all_files = check_own_view(pool_, view, get_job_storage(job_document).scope.get());
   std::optional<std::vector<WorkerIdentity>> holders;
   if (!has_all_files || !view.listing.is_on_network) holders = check_peer_views(pool_, view, allowed_prefixes);
-  const auto is_final = [](const Error& error) { return error.get_cause() != ErrorCause::kAccessDenied; };
+  const auto is_final = [](const Error& error) {
+    return error.get_cause() != ErrorCause::kAccessDenied && !is_disk_limit_refusal(error);
+  };
   std::optional<Error> error;
   try {
     if (has_all_files) return build_own_inventory(job_document, &view.listing, task_runner, memory);

@@ -5,6 +5,7 @@
 #include "cache/disk_space.h"
 #include "cache/memory_limit.h"
 #include "common/hash.h"
+#include "input/csv/temporary_file_pool.h"
 #include "net/address.h"
 #include "net/socket.h"
 #include "store/s3_client.h"
@@ -94,6 +95,7 @@ EngineOptions resolve_options(const WorkerOptions& options, const std::string& c
           : measure_default_disk_share(resolved.cache_directory, measure_cluster_blocks(resolved.block_owner));
   resolved.disk_limit = disk_share.limit_bytes;
   set_disk_reserve(disk_share.reserve_bytes);
+  TemporaryFilePool::get_instance().set_limit_strict(options.disk_limit.has_value());
   const uint64_t machine_bytes = get_default_memory_limit();
   resolved.is_temporary = options.parent_pid != 0;
   resolved.page_cache_bytes =
