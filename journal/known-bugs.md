@@ -16,7 +16,7 @@ A review of that release's documents and history numbered 115 known bugs, K1 to 
 | K9 | open | A prototype refused 10 of 10 tables of each kind, but took 2.1 to 4.5 times the CPU time, and would make prepared searches read the input: training-checks.md. Both xfail tests remain |
 | K10 | outside the promises | With a treatment redrawn for each row the interval holds: it covered in 95 of 100 tables (subjects.md, not measured again), and `test_accepts_repeated_customers_whose_intervals_are_right` requires acceptance. A declared subject on both sides is now refused even then |
 | K11 | fixed; no fix possible for missed rare amounts | Subjects with the most rows: `test_leaf_of_the_subjects_with_most_rows_...` and the two tests after it. Rare amounts, and a budget's training value: argued in bugs/intervals-of-frequent-subjects.md. `best_single` is unchanged: its estimate is still biased upward, and its intervals have Bonferroni's correction only with sums |
-| K12 | open | Fixed from about 80% common rows (`test_rolling_window_does_not_promote_overfitted_policy`, k12 script). At 70%, 24 of 40 still promote, at 50% all. training-overlap.md; xfail test. A holdout flag that was drawn again in a copy, or beside a remaining training file, also promotes: xfail in test_champion.py |
+| K12 | open | Fixed from about 80% common rows (`test_rolling_window_does_not_promote_overfitted_policy`, k12 script). At 70%, 24 of 40 still promote, at 50% all. training-overlap.md; xfail test. A holdout flag that was drawn again in a copy, or beside a remaining training file, also promotes, and so do compacted training files that are named through a symbolic link: xfail tests in test_champion.py |
 | K13 | fixed within the search's bound; open beyond it | `KnapsackTest`, test_format_3.py, exact-budgets.md. Expected failures: several limits, and one limit on 64 equal leaves with a proportional outcome |
 | K14 | fixed for 0 bytes and a cut last field beside complete files; otherwise no fix possible | `test_truncated_csv.py`. A cut at a line end, the only file, LZ4 between blocks and a paused writer: undecidable-input.md, xfail |
 | K15 | no fix possible | undecidable-input.md and bugs/csv-totals-row.md: a mean, a unit or such a header equals a row. No new attempt, and no xfail test |
@@ -69,7 +69,7 @@ A review of that release's documents and history numbered 115 known bugs, K1 to 
 | K62 | fixed for a corrupt commit; open for the restored job of 0.4.1 | `test_job_with_corrupt_commit_ends_as_its_output_shows`. The other case gets 503 with a remedy, which test_old_apply_jobs.py requires |
 | K63 | no fix possible for jobs that stay unfinished after a rollback | rollback-and-restore-limits.md, `test_earlier_release_leaves_job_unfinished`. Beside 0.6.0, `inventory` of `local://` exits with 3 and asks to finish the upgrade |
 | K64 | fixed | `test_result_resumes_job_whose_temporary_worker_was_killed_with_its_command` |
-| K65 | open | By reading. A pause of 1 s after two silent losses, and host noise, can still evict a healthy member or mark it slow. Not attempted, and no xfail test |
+| K65 | fixed in part; otherwise open | Shared cores, one long pause and pauses that most links share no longer count (`OverloadTest`, overload.md). The pause of 1 s after two silent losses, and host noise with one worker on each machine, are unchanged, and have no xfail test |
 | K66 | open | By reading. No idle link tells a slow majority from congestion: bugs/congestion-evictions.md. `EvictionTest.RarelyReplansIfTwoOfThreeMembersSendSlowly` bounds the epochs. No new attempt, and no xfail test |
 | K67 | fixed for a log on a network file system; open for listings and inventories | `test_worker_exits_with_log_file_on_hung_mount` (a simulated mount, and not FUSE). The other two are bounded by timeouts: xfail `test_stalled_s3_inventory_does_not_delay_inventory_of_other_object` |
 | K68 | open | By reading. It needs two restores and a reused id, and any status request resumes the job. Not attempted, and no xfail test |
@@ -79,7 +79,7 @@ A review of that release's documents and history numbered 115 known bugs, K1 to 
 | K72 | open | As K71; xfail `test_rows_of_row_group_crash_only_two_workers` |
 | K73 | open | By reading. It is the rule of docs/guarantees.md, which keeps a bad file from ending more workers. Not attempted, and no xfail test |
 | K74 | not reproducible | `test_concurrent_bzip2_inventories_of_objects_and_files_stay_within_smallest_memory_limit` peaked at 50 of 64 MiB in one more run on overloaded cores. That does not prove the race gone |
-| K75 | open | Sums, footers, table metadata and retained checksums are now reserved. Trimming still follows a measurement, and one page or footer and an abandoned `apply` write are not counted against other jobs. No test shows an excess from these |
+| K75 | open | Footers, table metadata and retained checksums are now reserved, and partial sums are bounded. Trimming still follows a measurement, and one page or footer and an abandoned `apply` write are not counted against other jobs. No test shows an excess from these |
 | K76 | open | Refusals for footers, checkpoints, deletes and requests name limits that suffice in their tests. Unread input can need more: xfail `test_named_limit_suffices_for_larger_page_of_later_file` |
 | K77 | outside the promises | The checks read every column, and skipping one would weaken them. `test_evaluation_names_unused_column_whose_pages_exceed_the_memory` requires the named limit to suffice without `--exclude` |
 | K78 | fixed | Deleted rows stay in the inventory, but are reserved before they are built, and too many are refused with a sufficient limit: `test_position_deletes_are_charged` |
@@ -106,14 +106,14 @@ A review of that release's documents and history numbered 115 known bugs, K1 to 
 | K99 | replaced for the count; open for small files | The count of reusing jobs under faults depends on chance, so a fixed job count would fail at times. `test_job_reads_only_changed_object` checks the bound for every job. Small files are back as xfail `test_job_reads_only_changed_small_file`: one changed file of ten makes a job read 99% of the bytes, because they share a stripe (blocks.md) |
 | K100 | replaced; open for node faults | `test_first_job_has_all_workers_and_the_frame_if_no_stall_reaches_the_failure_timeout` allows one job and only a complete first plan, with a failure timeout of 30 s. The tests that kill or pause a member need a timeout of 1 s, which a busy machine's stalls exceed, so they keep their three jobs |
 | K101 | two tests were wrong; open for draining | By reading their changes. The churn message test had a job that rightly advanced, and the status test a plan that rightly chose the other worker; both keep all assertions. The draining test still drains four members, but tolerates an eviction for slowness (K65). Forbidding that would fail at times on a busy machine |
-| K102 | open | By reading. Both simulations are unchanged. The blocked read must precede the job's end, which became earlier. The mutation test shows only that a job without the check takes over 50 s, against 35 s with it |
+| K102 | open | By reading. Both simulations are unchanged. The blocked read must precede the job's end, which became earlier. The mutation test still separates a job with the check (35 s) from one without (over 50 s), with 10 s less margin |
 | K103 | restored, except unused Parquet pages (K77) | The four expected failures are back, beside the tests of the refusals: `test_changed_shard_reads_only_checked_columns_of_its_unchanged_files` with a share of 0 (K92), `test_default_credentials_of_release_0_2_0_start_a_store_in_empty_directory` and `test_clients_write_beside_copy_of_stopped_replica` (K90), and `test_earlier_policy_with_missing_interval_routes_its_training_rows` (K89) |
 | K104 | restored | `test_file_job_is_queued_while_other_jobs_hold_the_memory`, with a control. `test_timestamp_partition_without_time_zone_is_only_checked` requires the column's name again |
 | K105 | open | Run once with 1,000 `local://` files of 1,000 features at 64 MiB: 1.4 reads, but 22 CPU seconds, too many for CI. CI has 1,200 files with 6 features, and `ChunkTableTest` counts the loads for 1,000 columns |
-| K106 | open | By reading. The noisy simulation of 1,000 workers takes minutes, and is still disabled; that of 600 runs. `make test-earlier-release` is still separate, and the skipped tests are unchanged |
+| K106 | open | The noisy simulation of 1,000 workers passed once, in one epoch, but takes 158 CPU seconds, and stays disabled; that of 600 runs. By reading, `make test-earlier-release` is still separate, and the skipped tests are unchanged |
 | K107 | fixed for the memory load and the kernels; open for the two scheduling regressions | `test_mixed_load_beside_long_job_stays_within_limit` (not shown to fail without the old fix). test_instruction_sets.py compares five jobs with the reference on the scalar and SSE2 kernels. With its library, one job took 1.67, 0.92 and 0.40 CPU seconds on scalar, SSE2 and AVX2, so the targets differ. No test of the regressions was attempted |
 | K108 | fixed | `test_preparation_waits_for_holder_with_stalled_input`; late-replies.md |
-| K109 | open | By reading. A stalled holder (K108) may explain the unfinished `prepare`. The runs on machines were not repeated |
+| K109 | open | By reading. A stalled holder (K108), keep-alive resets and the poll's short wait for suspects (overload.md) could explain it, and are fixed. The runs were not repeated |
 | K110 | open | Not measured again |
 | K111 | open | Not measured again |
 | K112 | open | Not measured again |
