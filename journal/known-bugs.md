@@ -56,7 +56,7 @@ A review of that release's documents and history numbered 115 known bugs, K1 to 
 | K49 | fixed | `test_search_after_stalled_preparation_reads_only_unstored_features`, `test_repeated_searches_replace_incomplete_column_groups`. Not repeated on 100 machines |
 | K50 | open | A cycle of waits between searches is fixed (order-of-waits.md). The run on machines was not repeated |
 | K51 | fixed for `local://`; open for plain paths and S3 | `test_job_regains_its_priority_when_its_holder_returns`; xfail `test_job_regains_its_priority_when_its_shared_path_returns`; ending-waits.md |
-| K52 | fixed beside another pinned file; otherwise no fix possible | `test_job_on_deleted_shared_file_is_refused`. Without such a file, a deletion and an absent volume are the same observation: ending-waits.md, xfail `test_job_on_deleted_shared_directory_is_refused` |
+| K52 | fixed beside another pinned file; otherwise no fix possible | `test_job_on_deleted_shared_file_is_refused`. Without such a file, a deletion and an absent volume are the same observation: ending-waits.md, xfail `test_job_on_deleted_shared_directory_is_refused`. A link that is absent for over 5 s now counts as deleted: xfail `test_job_waits_for_link_that_is_absent_for_a_minute` |
 | K53 | no fix possible for the wait; open for the failed link | By reading. A holder that is down cannot be told from one that is gone; `status` names the file, and `cancel` ends the job. Restored bytes without a stored digest cannot be verified. The failed link was not examined |
 | K54 | fixed | `test_stalled_s3_reads_leave_connections_for_other_jobs`. Four stalled jobs can still take all 32 connections of 1,024 descriptors |
 | K55 | outside the promises; open for a slow cache disk | By reading. A running task is never stolen, so a stalled disk costs time. A member that completes no task is replaced after 20 failure timeouts (`test_only_member_is_replaced_while_its_reads_block`). A cache disk that is only slow sets the time of every prepared `local://` search, although its blocks have second holders. No xfail test, because the effect is only a time |

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.csv
 import pytest
 from deployment import Deployment
+from support.open_bugs import check_promise, mark_open_bug
 from support.program import UNSHARE, wait_until
 from worker_memory import MEBIBYTE
 from worker_usage import has_job_ended
@@ -83,6 +84,20 @@ def test_worker_without_disk_room_leaves_decoded_csv_to_another(tmp_path, is_acc
         workers = [deployment.start_worker(), start_limited_worker(deployment)]
         wait_until(lambda: all(len(worker.list_worker_addresses()) == 2 for worker in workers))
         assert json.loads(workers[is_acceptor_limited].run_job(job, worker_count=2))["row_count"] == 400_000
+
+
+@mark_open_bug("only the inventory of plain paths passes to other workers")
+def test_holder_without_disk_room_leaves_decoded_local_csv_to_another(tmp_path):
+    (directory := tmp_path / "data").mkdir()
+    job = create_compressed_job(directory, file_count=1, row_count=100_000)
+    job["input"] = {"paths": ["local://"], "expected_row_count": 100_000}
+    with Deployment(tmp_path) as deployment:
+        options = ("--data-directory", directory)
+        workers = [start_limited_worker(deployment, *options), deployment.start_worker(*options)]
+        wait_until(lambda: all(len(worker.list_worker_addresses()) == 2 for worker in workers))
+        response = workers[0].send_request("POST", "/v1/inventories", {"job": job})
+        assert response.status in (200, 201) or b"raise --disk-limit" in response.body, response
+        check_promise(response.status in (200, 201), response)
 
 
 def test_decoded_csv_is_refused_if_no_worker_has_disk_room(tmp_path):
