@@ -43,7 +43,8 @@ TextOrderCheck::TextOrderCheck(std::string operand)
     : operand_(std::move(operand)),
       operand_pattern_(mask_integers(operand_)),
       is_formatted_number_(std::ranges::any_of(operand_, is_digit) && suggest_number_format({&operand_, 1})),
-      resembles_number_(std::ranges::find_if(operand_, is_digit) < std::ranges::find_if(operand_, is_letter)) {}
+      resembles_number_(std::ranges::find_if(operand_, is_digit) < std::ranges::find_if(operand_, is_letter) &&
+                        !split_interval_bounds(operand_)) {}
 
 bool TextOrderCheck::has_other_notation(const std::string& cell) const {
   return resembles_number_ && parse_number(cell);

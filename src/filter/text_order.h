@@ -18,7 +18,8 @@ class TextOrderCheck {
   // Returns true if the operand is a formatted number such as "9%" or "1,000", or if both texts differ only in
   // integers whose numeric order is not their byte order, such as "9 months" and "10 months".
   [[nodiscard]] bool is_misleading(const std::string& cell) const;
-  // Returns true if `cell` is a number, and the operand has a digit before any letter, as "10k" and "1_000" do.
+  // Returns true if `cell` is a number, and the operand is no interval and has a digit before any letter, as "10k" and
+  // "1_000" do.
   [[nodiscard]] bool has_other_notation(const std::string& cell) const;
   [[nodiscard]] bool is_formatted_number() const { return is_formatted_number_; }
 

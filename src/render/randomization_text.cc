@@ -11,7 +11,7 @@
 namespace exactsplit {
 namespace {
 
-std::string format_columns(const std::vector<std::string>& names) {
+std::string format_column_names(const std::vector<std::string>& names) {
   constexpr size_t kMaxListedNameCount = 8;
   const auto listed_names = names | std::views::take(kMaxListedNameCount) | std::views::transform(format_name);
   return fmt::format(
@@ -34,12 +34,12 @@ std::string describe_randomization(const nlohmann::json& result, const Settings&
   // A reader expects the features to be checked, so the other columns are named first.
   std::ranges::stable_partition(
       names, [&](const std::string& name) { return !std::ranges::binary_search(settings.features, name); });
-  if (!names.empty()) text += fmt::format(" No confounding was found in {}.", format_columns(names));
+  if (!names.empty()) text += fmt::format(" No confounding was found in {}.", format_column_names(names));
   // A worker of release 0.5.0 or earlier omits this member, and checks other columns only in part.
   const auto excluded_names = result.value("excluded_columns", std::vector<std::string>());
   if (excluded_names.empty()) return text;
   return fmt::format("{} Declared as recorded after the treatment, and not checked: {}.", text,
-                     format_columns(excluded_names));
+                     format_column_names(excluded_names));
 }
 
 std::optional<std::string> describe_omitted_calibration(const nlohmann::json& document) {
@@ -56,7 +56,7 @@ std::optional<std::string> describe_omitted_checks(const nlohmann::json& result)
   std::optional<std::string> calibration = describe_omitted_calibration(result);
   if (result.at("unchecked_columns").empty()) return calibration;
   return fmt::format("A file lacks these columns, or has an unsupported type, so they were not checked: {}.{}",
-                     format_columns(result.at("unchecked_columns")), calibration ? " " + *calibration : "");
+                     format_column_names(result.at("unchecked_columns")), calibration ? " " + *calibration : "");
 }
 
 }  // namespace exactsplit
