@@ -21,6 +21,11 @@ constexpr size_t kMaxShortStepTaskCount = 32;
 // A part has at most this share of a row group's rows until the step's speed is known.
 constexpr double kFirstPartShare = 1.0 / 6;
 
+// Later steps split their tasks at the bounds of the ordered rows, so those must be whole shards. A slice may cut one.
+void record_ordered_rows(const StepSchedule& schedule, const RangeSet& rows) {
+  if (schedule.slice.is_whole_step()) schedule.resources.ordered_rows.insert(rows);
+}
+
 }  // namespace
 
 std::vector<RowRange> select_shards(std::span<const RowRange> shards, const RangeSet& rows) {
@@ -61,7 +66,7 @@ TileTasks::TileTasks(const StepSchedule& schedule) : schedule_(schedule) {
     queue_.push_back(std::move(task));
   }
   schedule.actions.emplace_back(std::move(announcement));
-  schedule.resources.ordered_rows.insert(schedule.grid_row.get_member_rows(slot));
+  record_ordered_rows(schedule, schedule.grid_row.get_member_rows(slot));
   splits_tasks_ = should_split_tasks();
   // Later tiles then stay charged while an earlier one is queued, so the window must have room for the whole step.
   const size_t cold_task_count = std::ranges::count_if(queue_, std::bind_front(&TileTasks::lacks_blocks, this));
@@ -206,7 +211,7 @@ void TileTasks::start_task(const CountingTask& task, std::span<const RowRange> s
     if (const ptrdiff_t distance = schedule_.resources.thread_count; distance < queue_.end() - queued)
       action.task.next_tile_index = schedule_.tiles[queued[distance].position].task.tile_index;
   }
-  if (lacks_blocks(task)) schedule_.resources.ordered_rows.insert(task.rows);
+  if (lacks_blocks(task)) record_ordered_rows(schedule_, task.rows);
   running_cost_ += estimate_own_cost(task);
   running_shard_count_ += action.shards.size();
   charged_bytes_ += estimate_result_size(task.position);
