@@ -142,13 +142,16 @@ def test_lease_renewal_precedes_requests_that_wait_for_s3_connections(tmp_path):
 def test_stalled_s3_reads_leave_connections_for_other_jobs(tmp_path):
     """A job that took all connections would yield one only when its requests time out, and are sent again."""
     connection_count, stalled_keys, is_released, stalled_counts = DESCRIPTOR_LIMIT // 32, [], threading.Event(), []
+    has_healthy_request = threading.Event()
 
     def stall_read(handler):
         if handler.operation == "GET" and handler.key.startswith("stalled/"):
             stalled_keys.append(handler.key)
             is_released.wait()
         elif handler.key.startswith("healthy"):
-            stalled_counts.append(len(stalled_keys))
+            has_healthy_request.set()
+            if handler.operation == "GET":  # A listing takes no ConnectionPermit.
+                stalled_counts.append(len(stalled_keys))
         handler.forward_request()
 
     with run_fault_proxy(tmp_path) as proxy, Deployment(tmp_path, None, proxy.variables) as deployment:
@@ -164,8 +167,10 @@ def test_stalled_s3_reads_leave_connections_for_other_jobs(tmp_path):
             time.sleep(0.5)  # The job sends all requests that it may.
             with ThreadPoolExecutor(1) as pool:
                 pool.submit(worker.submit_job, replace_input(job, paths=[f"s3://{BUCKET}/healthy"]))
+                is_served = has_healthy_request.wait(2)
                 wait_until(lambda: stalled_counts)
                 is_released.set()
+            assert is_served
             assert stalled_counts[0] < connection_count
         finally:
             is_released.set()

@@ -3,6 +3,8 @@
 import itertools
 import json
 import re
+import shutil
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -14,7 +16,7 @@ from deployment import Deployment, replace_input
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET
 from support.jobs import create_job, create_table
-from support.program import wait_until
+from support.program import PROGRAM, wait_until
 from worker_usage import has_job_ended
 
 MAX_CSV_READ_COUNT = 10
@@ -78,6 +80,35 @@ def test_disk_limit_that_csv_refusal_names_suffices(tmp_path):
         worker.stop_process()
         worker = start_small_worker(deployment, *option)
         assert 0 < count_read_bytes(worker, worker.submit_job(job)) < 2 * path.stat().st_size
+
+
+def test_csv_jobs_that_fit_alone_succeed_together(tmp_path):
+    path, job = write_csv_job(tmp_path)
+    with Deployment(tmp_path) as deployment:
+        worker = start_small_worker(deployment, "--disk-limit", "0", limit_mib=192)
+        copies = [shutil.copy(path, tmp_path / f"copy{index}.csv") for index in range(3)]
+        job_paths = [worker.submit_job(replace_input(job, paths=[str(copy)])) for copy in copies]
+        assert [worker.wait_for_outcome(job_path)["state"] for job_path in job_paths] == ["succeeded"] * 3
+
+
+def test_csv_refusal_of_apply_names_disk_limit_for_unread_rows(tmp_path):
+    row_count, random = 20_000, np.random.default_rng(1)
+    columns = {f"x{index}": random.normal(size=row_count).round(3) for index in range(20)}
+    table = pa.table(columns | {"y": (sum(columns.values()) > 0).astype("int8")})
+    pyarrow.csv.write_csv(table, training_path := tmp_path / "training.csv")
+    header, rows = training_path.read_bytes().split(b"\n", 1)
+    repetition_count = 100
+    with (path := tmp_path / "rows.csv").open("wb") as stream:
+        stream.writelines([header + b"\n", *[rows] * repetition_count])
+    job = {"input": {"paths": [str(training_path)]}, "label": {"column": "y"}, "features": list(columns)}
+    with Deployment(tmp_path) as deployment:
+        worker = start_small_worker(deployment, *SMALL_DISK, limit_mib=96)
+        (tmp_path / "policy.json").write_bytes(worker.run_job(job | {"max_bins": 64, "tree": {"max_depth": 6}}))
+        command = [PROGRAM, "apply", "policy.json", path, "--key", "x0", "--output", "output"]
+        command += ["--cluster", worker.address]
+        error = subprocess.run(command, cwd=tmp_path, env=deployment.environment, capture_output=True, text=True).stderr
+    assert int(re.search(r"--disk-limit (\d+)MiB", error)[1]) << 20 > 8 * len(columns) * row_count * repetition_count
+    assert "--workers" in error
 
 
 def test_evaluation_parses_unused_csv_columns_few_times(tmp_path):

@@ -92,6 +92,8 @@ bool CsvSource::read_column(const FileSlice& slice, const ColumnRules& rules, Co
   files_.read_file(slice.file_index, [&](const FileReader&) {
     for (size_t block_index = block_indices.begin; block_index < block_indices.end; ++block_index) {
       const Block& block = blocks_[block_index];
+      if (std::atomic<bool>& is_used = block_states_[block_index].is_used; !is_used && !is_used.exchange(true))
+        used_bytes_ += block.bytes.size();
       SharedBuffer group;
       size_t index_in_group = 0;
       if (!matches.empty()) {
@@ -259,31 +261,46 @@ void CsvSource::record_parse(size_t block_index, size_t column_count) {
   // Fewer repeated bytes take about a second, and fewer columns bound the parses of a pass by themselves.
   constexpr uint64_t kMinRefusedBytes = 128 * kMebibyte;
   constexpr size_t kMinRefusedColumnCount = 16;
-  // For the parsed value, the rounding of its group to pages, and its bin.
-  constexpr uint64_t kDiskBytesPerCell = 11;
   const Block& block = blocks_[block_index];
   if (uint32_t& recorded_count = block_states_[block_index].recorded_column_count; column_count > recorded_count) {
-    if (recorded_count == 0) {
-      distinct_bytes_ += block.bytes.size();
-      // Text columns and decompressed content each take at most the block's size.
-      required_disk_bytes_ += round_up_to_pages(2 * block.bytes.size());
-    }
-    required_disk_bytes_ +=
-        block.rows.size() * (column_count - std::exchange(recorded_count, column_count)) * kDiskBytesPerCell;
+    if (std::exchange(recorded_count, column_count) == 0) distinct_bytes_ += block.bytes.size();
     return;
   }
   const uint64_t repeated_bytes = repeated_bytes_ += block.bytes.size();
-  // With a sufficient limit, other jobs have taken the room, and will return it.
   if (!limits_parses_ || column_count < kMinRefusedColumnCount ||
-      repeated_bytes <= std::max(kMaxRepetitionCount * distinct_bytes_, kMinRefusedBytes) ||
-      required_disk_bytes_ <= TemporaryFilePool::get_instance().get_disk_limit())
+      repeated_bytes <= std::max(kMaxRepetitionCount * distinct_bytes_, kMinRefusedBytes))
+    return;
+  // Blocks that an earlier job has cached are assumed to expand like the parsed ones.
+  const double scale = std::max(1.0, static_cast<double>(used_bytes_) / static_cast<double>(distinct_bytes_));
+  const uint64_t required_bytes =
+      static_cast<uint64_t>(static_cast<double>(encoded_bytes_) * scale) + cache_.get_state_bytes();
+  // If the job fits alone, other jobs have caused the repeated parses, and will release their memory and disk space.
+  if (required_bytes - std::min(required_bytes, cache_.get_capacity_bytes()) <=
+      TemporaryFilePool::get_instance().get_disk_limit())
     return;
   throw_refused(
       "cannot run the job within the workers' disk space: each of its {} CSV columns would read the files again, "
-      "because "
-      "the parsed columns do not fit; it may need --disk-limit {}MiB on each worker; raise that, add workers, use "
-      "fewer features, or convert the files to Parquet",
-      column_count, required_disk_bytes_ / kMebibyte / 4 * 5 + 8);
+      "because the parsed columns do not fit; it may need --disk-limit {}MiB on one worker, or in total if several "
+      "share the rows evenly; raise that, run it on more workers with --workers, use fewer features, or convert the "
+      "files to Parquet",
+      column_count, compute_sufficient_disk_bytes(column_count) / kMebibyte + 8);
+}
+
+void CsvSource::record_encoded_size(size_t block_index, std::span<const Bytes> encoded_columns) {
+  uint64_t size_bytes = 0;
+  for (const Bytes& column : encoded_columns) size_bytes += column.size();
+  if (uint64_t& recorded_bytes = block_states_[block_index].encoded_bytes; size_bytes > recorded_bytes)
+    encoded_bytes_ += size_bytes - std::exchange(recorded_bytes, size_bytes);
+}
+
+uint64_t CsvSource::compute_sufficient_disk_bytes(size_t column_count) const {
+  // For the parsed value, the rounding of its group to pages, and its bin.
+  constexpr uint64_t kDiskBytesPerCell = 11;
+  uint64_t size_bytes = 0;
+  // Text columns and decompressed content each take at most the block's size.
+  for (const Block& block : blocks_)
+    size_bytes += round_up_to_pages(2 * block.bytes.size()) + block.rows.size() * column_count * kDiskBytesPerCell;
+  return size_bytes / 4 * 5;
 }
 
 // The result holds the 64-bit offset of each column, and then the columns at multiples of 8 bytes.
@@ -317,10 +334,13 @@ SharedBuffer CsvSource::load_field_group(size_t block_index, size_t group_index)
   const std::vector<std::string>& names = header->names.get_names();
   if (++state.field_parse_count > kMaxUnrecordedParseCount) record_parse(block_index, names.size());
   Range fields{group_index * kFieldGroupSize, std::min((group_index + 1) * kFieldGroupSize, names.size())};
-  if (state.field_parse_count > kMaxGroupParseCount && can_keep_block(block, names.size())) fields = {0, names.size()};
+  const bool measures_block = state.field_parse_count == kMaxUnrecordedParseCount + 1;
+  if (measures_block || (state.field_parse_count > kMaxGroupParseCount && can_keep_block(block, names.size())))
+    fields = {0, names.size()};
   std::vector<Column> columns;
   for (size_t index = fields.begin; index < fields.end; ++index) columns.push_back({names[index], /*is_numeric=*/true});
   const std::vector<Bytes> encoded_columns = parse_block(block, columns);
+  if (measures_block) record_encoded_size(block_index, encoded_columns);
   SharedBuffer requested_group;
   for (size_t offset = 0; offset < columns.size(); offset += kFieldGroupSize) {
     const size_t index = (fields.begin + offset) / kFieldGroupSize;
@@ -351,11 +371,13 @@ SharedBuffer CsvSource::load_group(size_t block_index, size_t group_index) {
                        !file.uri.starts_with(kS3Scheme);
   const auto limit_policy = [&](SpillPolicy policy) { return is_tiny ? SpillPolicy::kNever : policy; };
   if (!is_tiny) record_parse(block_index, columns_.size());
-  if (!can_keep_block(block, columns_.size())) {
+  // The first parse takes all columns in any case, to measure them.
+  if (block_states_[block_index].was_parsed && !can_keep_block(block, columns_.size())) {
     return cache_.insert_buffer(key, pack_group(parse_block(block, select_group(columns_, group_index))),
                                 limit_policy(SpillPolicy::kAllowed));
   }
   const std::vector<Bytes> encoded_columns = parse_block(block, columns_);
+  if (!is_tiny) record_encoded_size(block_index, encoded_columns);
   // A second parse shows that groups were evicted without being spilled, which would recur for each column.
   const SpillPolicy spill_policy =
       std::exchange(block_states_[block_index].was_parsed, true) ? SpillPolicy::kAlways : SpillPolicy::kAllowed;

@@ -52,10 +52,12 @@ class CsvSource final : public ColumnSource {
   };
 
   struct BlockState {
-    std::mutex mutex;         // Held while the block is parsed. Guards the other members.
+    std::mutex mutex;         // Held while the block is parsed. Guards the non-atomic members.
     bool was_parsed = false;  // For all of the job's columns.
     uint32_t field_parse_count = 0;
     uint32_t recorded_column_count = 0;  // The greatest argument of record_parse.
+    uint64_t encoded_bytes = 0;          // The greatest size passed to record_encoded_size.
+    std::atomic<bool> is_used = false;   // By read_column.
   };
 
   static FileHeader load_header(const InputFile& file, const FileReader& reader);
@@ -72,8 +74,12 @@ class CsvSource final : public ColumnSource {
   // Returns null unless the block's read is planned.
   std::unique_ptr<ReadPipeline::Read> take_planned_read(const Block& block);
   std::vector<Bytes> parse_block(const Block& block, std::span<const Column> columns);
-  // Throws kRefused if blocks are parsed again and again, because --disk-limit is too low. Requires the block's mutex.
+  // Throws kRefused if blocks are parsed repeatedly, and their columns exceed the worker's cache and --disk-limit even
+  // without other jobs. Requires the block's mutex, as does record_encoded_size.
   void record_parse(size_t block_index, size_t column_count);
+  void record_encoded_size(size_t block_index, std::span<const Bytes> encoded_columns);
+  // Covers all blocks of the inventory, because the rows that this worker has yet to read are unknown.
+  [[nodiscard]] uint64_t compute_sufficient_disk_bytes(size_t column_count) const;
   Buffer pack_group(std::span<const Bytes> encoded_columns);
   SharedBuffer load_group(size_t block_index, size_t group_index);
   // Returns kFieldGroupSize consecutive fields of the block as numbers, whether or not they are the job's columns.
@@ -91,9 +97,10 @@ class CsvSource final : public ColumnSource {
   WorkClaims block_claims_;
   std::vector<BlockState> block_states_;
   const bool limits_parses_;
-  std::atomic<uint64_t> distinct_bytes_ = 0;       // Of the blocks that have been parsed.
-  std::atomic<uint64_t> repeated_bytes_ = 0;       // Of their later parses.
-  std::atomic<uint64_t> required_disk_bytes_ = 0;  // For those blocks.
+  std::atomic<uint64_t> distinct_bytes_ = 0;  // Of the blocks that have been parsed.
+  std::atomic<uint64_t> repeated_bytes_ = 0;  // Of their later parses.
+  std::atomic<uint64_t> encoded_bytes_ = 0;   // Of their columns.
+  std::atomic<uint64_t> used_bytes_ = 0;      // Of the blocks that read_column has used, parsed or cached.
   std::mutex planning_mutex_;
   RangeSet planned_blocks_;
   std::map<const Block*, std::unique_ptr<ReadPipeline::Read>> planned_reads_;
