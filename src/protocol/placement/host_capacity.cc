@@ -16,6 +16,10 @@ constexpr uint32_t kMinMembersPerCore = 2;
 constexpr size_t kMinMemberLimit = 4;
 // A member recomputes the state of its rows for each tile, unless that fits in its cache.
 constexpr double kCacheBytesPerRow = 12;
+// With a margin for uneven shares and wide bins.
+constexpr double kStoredBlockBytesPerCell = 2;
+// The parsed value, its bin, and the text of a decompressed file.
+constexpr double kStoredCsvBytesPerCell = 20;
 // A link is up to four connections, and two heartbeats in each interval.
 constexpr double kMaxLinksPerCore = 384;
 constexpr uint32_t kMinRadix = 4;
@@ -25,6 +29,25 @@ size_t count_links(uint32_t radix, size_t member_count) {
   size_t link_count = 0;
   for (size_t slot_count = 1; slot_count < member_count; slot_count *= side_length) link_count += side_length - 1;
   return link_count;
+}
+
+// Returns how many workers like `worker` have room for the job's blocks and parsed CSV columns.
+double estimate_storage_member_count(const wire::JobSummary& job, const wire::PollReply& worker) {
+  // Generated rows need no second read of a file, so only a preparation must store them.
+  if (!job.reads_files() && !job.moves_blocks()) return 0;
+  // A preparation lasts only on disk. Other jobs may use the memory cache instead.
+  const uint64_t room_bytes =
+      std::max(worker.blocks().capacity_bytes(), job.moves_blocks() ? 0 : worker.capacity().cache_bytes());
+  if (room_bytes == 0) return 0;
+  const bool parses_csv = job.keeps_blocks() && job.column_groups().empty();  // See summarize_columns.
+  const double cell_count = static_cast<double>(job.row_count()) * (job.column_count() + 2);
+  return cell_count * (parses_csv ? kStoredCsvBytesPerCell : kStoredBlockBytesPerCell) /
+         static_cast<double>(room_bytes);
+}
+
+// A job that is placed by rows gets no block summaries, only the rows of each worker's latest job on its input.
+bool reports_stored_input(const wire::JobSummary& job, const wire::PollReply& worker) {
+  return !worker.blocks().rows().ranges().empty() || (job.reads_files() && !worker.cached_rows().ranges().empty());
 }
 
 }  // namespace
@@ -38,9 +61,11 @@ HostCapacity::HostCapacity(const Plan& plan) : max_members_per_core_(plan.get_co
 HostCapacity::HostCapacity(const PlanRequest& request) {
   std::map<std::string_view, std::map<uint64_t, uint32_t>> core_sets;  // By host and core_set_id.
   uint64_t cache_bytes = UINT64_MAX;
+  double storage_member_count = 0;
   for (const auto& [identity, reply] : request.candidates) {
     core_sets[get_host(identity.api_address)][reply.speed().core_set_id()] = reply.speed().core_count();
     cache_bytes = std::min(cache_bytes, reply.capacity().cache_bytes());
+    storage_member_count = std::max(storage_member_count, estimate_storage_member_count(request.job, reply));
   }
   const std::optional<HostCapacity> previous =
       request.previous ? std::optional(HostCapacity(*request.previous)) : std::nullopt;
@@ -54,8 +79,9 @@ HostCapacity::HostCapacity(const PlanRequest& request) {
     total_core_count += core_count;
   }
   if (request.job.requested_worker_count() != 0 || total_core_count == 0) return;
-  const double member_count = kCacheBytesPerRow * static_cast<double>(request.job.row_count()) /
-                              std::max(1.0, static_cast<double>(cache_bytes));
+  const double memory_member_count = kCacheBytesPerRow * static_cast<double>(request.job.row_count()) /
+                                     std::max(1.0, static_cast<double>(cache_bytes));
+  const double member_count = std::max(memory_member_count, storage_member_count);
   max_members_per_core_ = static_cast<uint32_t>(
       std::clamp<double>(std::ceil(member_count / total_core_count), kMinMembersPerCore, Plan::kMaxSlotCount));
 }
@@ -79,7 +105,8 @@ void HostCapacity::remove_surplus_workers(const PlanRequest& request, Candidates
     return !request.previous || !request.previous->find_slot(candidate->identity.incarnation);
   };
   std::ranges::sort(candidates, {}, [&](const PlanCandidate* candidate) {
-    return std::tuple(is_new(candidate), compute_worker_order(request.job, candidate->identity));
+    return std::tuple(is_new(candidate), !reports_stored_input(request.job, candidate->reply),
+                      compute_worker_order(request.job, candidate->identity));
   });
   std::map<std::string_view, Host> hosts;
   for (const PlanCandidate* candidate : std::exchange(candidates, {})) {
@@ -87,7 +114,7 @@ void HostCapacity::remove_surplus_workers(const PlanRequest& request, Candidates
     Host& host = hosts[get_host(address)];
     const RangeSet rows = decode_range_set(candidate->reply.readable_rows());
     if (is_new(candidate) && host.member_count >= get_member_limit(address) &&
-        rows.compute_difference(host.readable_rows).empty()) {
+        !reports_stored_input(request.job, candidate->reply) && rows.compute_difference(host.readable_rows).empty()) {
       continue;
     }
     ++host.member_count;

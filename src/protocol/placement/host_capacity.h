@@ -22,10 +22,10 @@ class HostCapacity {
   [[nodiscard]] uint32_t get_core_count(std::string_view address) const;
   // Returns the members that the host of `address` should have at most, or SIZE_MAX.
   [[nodiscard]] size_t get_member_limit(std::string_view address) const;
-  // Returns 0 if the job has requested its worker count. Exceeds the minimum if the members' rows need more memory.
+  // Returns 0 if the job has requested its worker count. Exceeds the minimum if the job needs more memory or disk.
   [[nodiscard]] uint32_t get_max_members_per_core() const { return max_members_per_core_; }
 
-  // Removes the new workers that exceed their host's limit, unless they can read rows that its members cannot.
+  // Removes the new workers that exceed their host's limit, unless they report blocks or further readable rows.
   void remove_surplus_workers(const PlanRequest& request, Candidates& candidates) const;
   // Returns the greatest radix up to `max_radix` that bounds the connections of each host.
   [[nodiscard]] uint32_t choose_radix(const Candidates& members, uint32_t max_radix) const;

@@ -72,9 +72,10 @@ void AdmissionResponder::answer_poll() {
   if (!ticket_.get_capacity() && context_.polled_job.has_local_input() && is_demoted(context_.polled_job))
     return report_local_rows(context_);
   const BlockStore& block_store = context_.resources.block_store;
-  const bool places_blocks =
-      !context_.polled_job.column_groups().empty() && compute_useful_worker_count(context_.polled_job) > 1;
-  const uint64_t capacity_bytes = places_blocks ? block_store.measure_capacity_bytes() : 0;
+  const bool uses_several_workers = compute_useful_worker_count(context_.polled_job) > 1;
+  const bool places_blocks = !context_.polled_job.column_groups().empty() && uses_several_workers;
+  const bool reports_capacity = places_blocks || (context_.polled_job.reads_files() && uses_several_workers);
+  const uint64_t capacity_bytes = reports_capacity ? block_store.measure_capacity_bytes() : 0;
   const auto create_reply = [this, capacity_bytes](const RangeSet& present_rows, const RangeSet& cached_rows,
                                                    const RangeSet& changed_rows = {},
                                                    wire::BlockSummary blocks = {}) -> Reply {
@@ -90,8 +91,7 @@ void AdmissionResponder::answer_poll() {
   };
   const RangeSet all_rows({0, context_.polled_job.row_count()});
   // Only a first or resumed plan with several members uses the cached rows.
-  const bool may_use_history =
-      !context_.get_state().is_member() && compute_useful_worker_count(context_.polled_job) > 1;
+  const bool may_use_history = !context_.get_state().is_member() && uses_several_workers;
   const auto history = may_use_history ? ShardHistory::find_instance(context_.loader->get_cache()) : nullptr;
   RangeSet cached_rows;
   if (history) {

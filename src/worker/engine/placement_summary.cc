@@ -53,12 +53,14 @@ Bytes encode_column_tags(const Job& job, const Dataset& dataset, const Manifest&
 }
 
 void summarize_columns(const JobRecord& record, const Job& job, const Dataset& dataset, wire::JobSummary& summary) {
+  const bool has_csv_file =
+      std::ranges::any_of(dataset.get_inventory().files, [](const InputFile& file) { return file.csv.has_value(); });
+  // HostCapacity recognizes CSV input by keeps_blocks without column_groups.
+  summary.set_keeps_blocks(has_csv_file);
   const ProgramTraits& traits = get_program_traits(record.kind);
   if (!traits.grows_policy && !traits.moves_blocks) return;
   summary.set_requested_row_group_width(parse_row_group_width(record.parameters));
   // Freezing leaves the blocks with the members of their rows, and a holder would parse all columns of a CSV file.
-  const bool has_csv_file =
-      std::ranges::any_of(dataset.get_inventory().files, [](const InputFile& file) { return file.csv.has_value(); });
   const bool is_by_rows = has_csv_file || !(summary.cites_manifest() || traits.moves_blocks);
   if (is_by_rows && summary.requested_row_group_width() == 0) return;
   std::string& group_sizes = *summary.mutable_column_groups();

@@ -61,6 +61,51 @@ PlanRequest create_local_request(bool moves_blocks) {
   return request;
 }
 
+// 42 workers with `disk_bytes` each share two cores. The job has 10^10 cells.
+PlanRequest create_shared_host_request(uint64_t disk_bytes) {
+  PlanRequest request = create_request(42, 100'000'000, 98);
+  request.job.set_column_count(98);
+  for (auto& [identity, reply] : request.candidates) {
+    identity.api_address = fmt::format("m:{}", identity.incarnation);
+    reply.mutable_speed()->set_core_count(2);
+    reply.mutable_capacity()->set_cache_bytes(500'000'000);
+    reply.mutable_blocks()->set_capacity_bytes(disk_bytes);
+  }
+  return request;
+}
+
+size_t count_shared_host_members(const PlanRequest& request) { return build_plan(request).plan->get_member_count(); }
+
+TEST(PlacementTest, AddsMembersToHostIfJobNeedsTheirDisks) {
+  PlanRequest request = create_shared_host_request(/*disk_bytes=*/2'000'000'000);
+  EXPECT_EQ(count_shared_host_members(request), 4);  // A search of generated rows.
+  request.job.set_moves_blocks(true);
+  EXPECT_EQ(count_shared_host_members(request), 10);
+  request.job.set_moves_blocks(false);
+  request.job.set_reads_files(true);
+  EXPECT_EQ(count_shared_host_members(request), 10);
+
+  request = create_shared_host_request(/*disk_bytes=*/10'000'000'000);
+  request.job.set_reads_files(true);
+  EXPECT_EQ(count_shared_host_members(request), 4);
+  request.job.clear_column_groups();  // CSV input.
+  EXPECT_EQ(count_shared_host_members(request), 20);
+}
+
+TEST(PlacementTest, KeepsWorkersWithBlocksBeyondLimitOfTheirHost) {
+  for (const size_t holder_count : {3, 8}) {
+    PlanRequest request = create_shared_host_request(/*disk_bytes=*/10'000'000'000);
+    for (size_t index = 0; index < holder_count; ++index) {
+      wire::BlockSummary& blocks = *request.candidates[index].reply.mutable_blocks();
+      *blocks.mutable_rows() = encode_range_set(RangeSet({index * 10'000'000, (index + 1) * 10'000'000}));
+      blocks.set_column_groups(encode_column_groups(ColumnGroupSet(0x1fff)));
+    }
+    const PlanPointer plan = build_plan(request).plan;
+    EXPECT_EQ(plan->get_member_count(), std::max<size_t>(4, holder_count));
+    for (Incarnation worker = 1; worker <= holder_count; ++worker) EXPECT_TRUE(plan->find_slot(worker)) << worker;
+  }
+}
+
 TEST(PlacementTest, PutsHoldersOfTheSameFilesInOneGridRow) {
   constexpr uint64_t kWorkerCount = 100;
   constexpr uint64_t kSetCount = 10;
