@@ -91,6 +91,7 @@ reviewers in these entries are model instances that did not write the code in qu
 - [Requests between members](member-exchange.md)
 - [A late reply is not an absent one](late-replies.md)
 - [Searches heal any layout of blocks](block-layouts.md)
+- [Slow disks and power losses on 24 machines](blocks-on-machines.md)
 - [Routing rows whose columns other members hold](distributed-routing.md)
 - [Task stealing](task-stealing.md)
 - [The end of a prepared pass](pass-tail.md)
