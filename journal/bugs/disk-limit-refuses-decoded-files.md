@@ -13,3 +13,11 @@
 
 **Limits.** The parsed columns and the text in use must fit in an explicit limit together: 183 MiB of columns in 4 files take 3 CPU seconds at 220MiB, and still 14 at 200MiB.
 Only the inventory of plain paths passes to peers, so a small worker that inspects S3 or `local://` files still refuses. So does one whose larger peers stay absent.
+
+## One small worker still refused a job
+
+Found by an independent tester (`small_worker_refuses_plain_csv`, `small_disk_refuses_long_job`), before the release.
+
+The refusal for parsed columns was final, although it describes one worker. Every refusal that names `--disk-limit` now leaves the rows to the others
+(`test_worker_without_room_for_parsed_csv_leaves_its_rows_to_another`). Such rows were also avoided for only about 5 s, so later plans returned them, and the fourth
+failure refused a long job. They are now avoided for the rest of the job. Only the tester's script, which replans every few seconds, shows that.

@@ -86,6 +86,21 @@ def test_worker_without_disk_room_leaves_decoded_csv_to_another(tmp_path, is_acc
         assert json.loads(workers[is_acceptor_limited].run_job(job, worker_count=2))["row_count"] == 400_000
 
 
+def test_worker_without_room_for_parsed_csv_leaves_its_rows_to_another(tmp_path):
+    generator, features = np.random.default_rng(1), [f"x{index}" for index in range(60)]
+    columns = {name: generator.integers(0, 50, 400_000, "int8") for name in features}
+    pyarrow.csv.write_csv(pa.table(columns | {"y": generator.integers(0, 2, 400_000)}), path := tmp_path / "rows.csv")
+    job = {"input": {"paths": [str(path)]}, "label": {"column": "y"}, "features": features}
+    with Deployment(tmp_path) as deployment:
+        deployment.memory_limit = "512MiB"
+        workers = [deployment.start_worker()]
+        deployment.memory_limit = "96MiB"
+        workers.append(deployment.start_worker("--disk-limit", "8MiB"))
+        wait_until(lambda: all(len(worker.list_worker_addresses()) == 2 for worker in workers))
+        policy = workers[0].run_job(job | {"max_bins": 16, "tree": {"max_depth": 1}}, worker_count=2)
+    assert json.loads(policy)["row_count"] == 400_000
+
+
 @mark_open_bug("only the inventory of plain paths passes to other workers")
 def test_holder_without_disk_room_leaves_decoded_local_csv_to_another(tmp_path):
     (directory := tmp_path / "data").mkdir()

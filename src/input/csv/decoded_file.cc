@@ -22,7 +22,6 @@ namespace {
 constexpr uint64_t kPageBytes = uint64_t{64} << 10;
 // Such content is accepted at any disk limit, because each read can afford to decode it.
 constexpr uint64_t kMaxUnstoredBytes = uint64_t{4} << 20;
-constexpr std::string_view kDiskLimitRemedy = "raise --disk-limit to at least";
 
 class Utf8Converter {
  public:
@@ -94,9 +93,10 @@ class DecodedFile final : public DecodedContent {
     if (!has_room) pool_.remove_file(file);
     if (pool_.is_limit_strict() && size_ > std::max(pool_.get_disk_limit(), kMaxUnstoredBytes)) {
       throw_refused(
-          "cannot decode file {}: its text has {} bytes, but --disk-limit is {} bytes; {} {}MiB, or save the file as "
+          "cannot decode file {}: its text has {} bytes, but --disk-limit is {} bytes; raise --disk-limit to at least "
+          "{}MiB, or save the file as "
           "UTF-8, plain or in gzip",
-          quote_text(reader.get_uri()), size_, pool_.get_disk_limit(), kDiskLimitRemedy, ((size_ - 1) >> 20) + 1);
+          quote_text(reader.get_uri()), size_, pool_.get_disk_limit(), ((size_ - 1) >> 20) + 1);
     }
   }
 
@@ -212,7 +212,7 @@ std::shared_ptr<const DecodedContent> decode_to_temporary_file(const FileReader&
 
 bool is_disk_limit_refusal(const Error& error) {
   return error.get_kind() == ErrorKind::kRefused && error.get_cause() == ErrorCause::kUnspecified &&
-         std::string_view(error.what()).find(kDiskLimitRemedy) != std::string_view::npos;
+         std::string_view(error.what()).find(" --disk-limit ") != std::string_view::npos;
 }
 
 }  // namespace exactsplit

@@ -18,7 +18,7 @@ std::shared_ptr<const DecodedContent> decode_to_temporary_file(const FileReader&
                                                                arrow::Compression::type compression,
                                                                const std::string& encoding, uint64_t prefix_size);
 
-// Returns whether `error` is the refusal for the disk limit, which another worker may not have.
+// Returns whether `error` is a refusal that names the disk limit, which may be higher on another worker.
 bool is_disk_limit_refusal(const Error& error);
 
 }  // namespace exactsplit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,6 +33,8 @@ class ErrorPolicy {
   void begin_epoch(const std::vector<RowRange>& shards);
   // `failed_rows` are those of `shard` that caused its task's failure.
   void record_read_failure(RowRange shard, const RangeSet& failed_rows);
+  // For a read failure that a retry would repeat. Other workers then try the failed rows first for the rest of the job.
+  void disable_avoidance_timeout() { avoidance_seconds_ = HUGE_VAL; }
   // Updates the last error with the current one of an assigned local:// file. `error` is empty if all are present.
   void record_file_check(const std::optional<Error>& error);
 

@@ -52,9 +52,10 @@ bool JobErrorHandler::has_output_error() const {
   return error && is_output_error(*error);
 }
 
-// The worker gets rows again soon only if no other one can read them. Stolen rows show nothing.
+// The worker gets rows again only if no other one can read them. Stolen rows show nothing.
 bool JobErrorHandler::record_disk_refusal(uint64_t epoch, RowRange shard) {
   constexpr size_t kMaxEpochCount = 3;
+  policy_.disable_avoidance_timeout();
   if (shard.empty() || policy_.get_assigned_rows().contains(shard.begin)) disk_refusal_epochs_.insert(epoch);
   return context_.count_workers() > 1 && disk_refusal_epochs_.size() <= kMaxEpochCount;
 }
