@@ -167,6 +167,8 @@ def test_table_whose_listing_is_denied_at_the_submission_is_not_refused_later(tm
         # A submission gets 503 if S3 answers late.
         job_id = wait_until(lambda: worker.send_request("POST", "/v1/jobs", {"job": S3_JOB}).document.get("id"))
         status = worker.wait_for_outcome(f"/v1/jobs/{job_id}")
+        # Until the bug is fixed, this refusal keeps the job from counting a later commit.
+        assert status["state"] == "succeeded" or "did not show its last commit" in status["error"], status
         check_promise(status["state"] == "succeeded", status)
 
 
