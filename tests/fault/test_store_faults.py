@@ -140,9 +140,12 @@ def test_job_fails_without_result_when_its_stored_inventory_is_corrupt(tmp_path)
 def test_refused_save_is_retried_after_delay_and_keeps_result(tmp_path, near_tie_case, file_faults):
     with Deployment(tmp_path) as deployment:
         worker = deployment.start_worker(launcher=file_faults.launcher)
+        inventory = worker.request_document("/v1/inventories", {"job": near_tie_case.job})["digest"]
         with file_faults.enable_fault("blocked_read", "*.parquet"):
-            job_path = worker.submit_job(near_tie_case.job)
+            job_path = worker.submit_job(near_tie_case.replace_input(inventory=inventory).job)
             file_faults.wait_for_injection("blocked_read")
+            # A job that finds the object before its first plan does not start.
+            wait_until(lambda: "epoch=1 begins" in worker.log_path.read_text())
             unknown_object_path = deployment.store / "outcomes" / job_path.rpartition("/")[2]
             unknown_object_path.parent.mkdir()
             unknown_object_path.write_text("exactsplit-object 99 0\n")
