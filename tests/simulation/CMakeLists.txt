@@ -30,6 +30,8 @@ add_simulation_shards(simulation_thousand_workers 3 *ThousandWorkerTest*)
 
 add_executable(mutation_test membership_mutation_test.cc mutation_test.cc)
 target_link_libraries(mutation_test PRIVATE exactsplit_simulator)
+# It replaces single objects of the library at link time, which a unity build has merged. Only the release preset runs it.
+set_target_properties(mutation_test PROPERTIES EXCLUDE_FROM_ALL ${EXACTSPLIT_UNITY_BUILD})
 add_test(NAME mutation COMMAND mutation_test)
 set_tests_properties(mutation PROPERTIES LABELS simulation ENVIRONMENT ${malloc_tunables})
 
