@@ -53,7 +53,10 @@ def test_job_outlives_credential_process_that_hangs_once(tmp_path, proxy):
     (tmp_path / "config").write_text(f"[default]\ncredential_process = sh {tmp_path}/process.sh\n")
     with Deployment(tmp_path, variables=proxy.variables) as deployment:
         worker = deployment.start_worker()
-        assert json.loads(worker.run_job(JOB))["row_count"] == 1200
+        # Two paths are no table, so only the job needs credentials. A submission that needs them gets 503.
+        proxy.put_table("other/b.parquet", create_table(seed=1))
+        job = create_job(input={"paths": [f"s3://{BUCKET}/input/", f"s3://{BUCKET}/other/"]})
+        assert json.loads(worker.run_job(job))["row_count"] == 2400
         assert "did not finish within 30 s" in worker.log_path.read_text()
 
 
