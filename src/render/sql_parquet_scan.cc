@@ -232,6 +232,7 @@ SqlInput create_parquet_input(const ParquetScanPlan& plan) {
   }
   if (!plan.watched_patterns.empty()) {
     std::vector<std::string> globs;
+    globs.reserve(plan.watched_patterns.size());
     for (const auto& [regex, patterns] : plan.watched_patterns) {
       globs.push_back(fmt::format(kGlobFormat, fmt::arg("patterns", format_lines(patterns, format_sql_text)),
                                   fmt::arg("regex", format_sql_text(regex))));

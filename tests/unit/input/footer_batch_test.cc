@@ -40,6 +40,7 @@ TEST(ChunkTableTest, PartialTableReturnsAllChunksAndLoadsOnceForEachRunOfColumns
   constexpr size_t kColumnCount = 1000;
   constexpr size_t kGroupCount = 3;
   std::vector<ParquetChunk> chunks;
+  chunks.reserve(kColumnCount * kGroupCount);
   for (uint64_t index = 0; index < kColumnCount * kGroupCount; ++index) chunks.push_back({{index * 9, index * 9 + 7}});
   const ChunkTable table(chunks);
   size_t load_count = 0;
