@@ -14,8 +14,14 @@ nlohmann/json and Protocol Buffers, and instantiating their templates.
 | Batches of 16 files instead of directories | Not tried: a new file would move the batches' borders, and so make unrelated names collide |
 | Run fewer tests | Not needed. No test was removed, moved out or loosened |
 
-**A wrong guess.** The simulations were expected to dominate the tests. Without those of 1,000 workers, all unit tests and simulations take under 10 core-minutes.
+**A wrong guess.** The simulations were expected to dominate the tests. Those of 1,000 workers take 12 core-minutes, and the others and the unit tests about as much.
 The end-to-end tests take about 1 CPU-second each, much of it in starting processes, and wait for 2 to 3 times as long. So 8 of them run at once on 8 cores, instead of 4.
+
+**One run on 8 cores,** with the release build cached and some other work beside it: the unit, integration and fault tests took 52 minutes and 12,400 CPU-seconds.
+Beside them, the `tsan` build took 1,960 CPU-seconds and `make lint` 2,160. The tests left the background stages few cores, and with three jobs each the `asan` build
+would have ended long after the others. So those stages now run in turn, each with all jobs. A run from empty caches was not timed; the stages add up to about 75 minutes.
+
+The unity build also broke the link of the mutation tests, which replace single objects of a library. Only the release preset runs them, so the others no longer build them.
 
 **Costs.** A precompiled header names its inputs by absolute paths, so checkouts in different directories no longer share ccache entries. A missing `#include` of one of
 those headers goes unnoticed. `misc-unused-using-decls` ignores included files, so `make lint` runs it once more on the files that have such declarations.
