@@ -37,7 +37,7 @@ they assert that prepared blocks are not sent again, and a cut shard has no bloc
 
 - A round has only tiles with equal saved rows. We first took those of the lowest tile. An epoch usually ends when some tiles of a slice are saved and others are not, so
   the tiles diverged, and then ran one at a time on one holder: over 4x at width 4. Lagging tiles now catch up first.
-- A root stored nothing in its first half of a failure timeout. With members that lived for 1.3 s, each loss of both discarded all saved sums. That delay now ends with the first sum.
+- A root stored nothing in its first half of a failure timeout. With members that lived for 1.3 s, each loss of both discarded all saved sums. That delay now [shrinks after any departure](bugs/checkpoints-outlast-members.md).
 - The root began its next slice only at the next event, and a single member has none. The simulated random faults showed it at once.
 - A read failure names its task's shard, and the next plan moves those rows. In a slice that would have taken 32 epochs for each shard, so the whole shard is named.
 

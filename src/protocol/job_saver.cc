@@ -1,6 +1,7 @@
 #include "protocol/job_saver.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace exactsplit {
 namespace {
@@ -11,6 +12,11 @@ constexpr Seconds kErrorDelayPerRank = 0.005;
 constexpr double kTileCheckpointBytesPerSecond = 4 << 20;
 // A long step risks this part of its age, so its number of checkpoints grows only logarithmically.
 constexpr double kTileCheckpointIntervalPerAge = 0.02;
+// After a departure, the job risks at most this part of the time since then. The next members may live no longer than
+// the last ones, and a fixed interval that exceeds their lifetime would store nothing.
+constexpr double kCheckpointIntervalPerDepartureAge = 0.125;
+// ParticipantState::now advances only with ticks, so a shorter interval would last until the next one.
+constexpr Seconds kMinCheckpointInterval = 0.05;
 
 // Encoding and storing a checkpoint copies it, while the step's tasks use their memory.
 constexpr uint64_t kCheckpointCopyCount = 3;
@@ -21,6 +27,14 @@ constexpr uint32_t kLargeCheckpointStalledEpochCount = 2;
 uint64_t get_max_tile_checkpoint_bytes(const Plan& plan) {
   return std::max(uint64_t{1} << 20, plan.get_content().initial_capacity().credit_bytes() / 4);
 }
+
+Seconds get_max_checkpoint_interval(const ParticipantState& state) {
+  const wire::ChurnRecord& churn = state.plan->get_content().churn();
+  if (!churn.has_seconds_since_departure()) return HUGE_VAL;
+  return (churn.seconds_since_departure() + state.now - state.plan_time) * kCheckpointIntervalPerDepartureAge;
+}
+
+Seconds omit_short_interval(Seconds interval) { return interval < kMinCheckpointInterval ? 0 : interval; }
 
 uint64_t count_bytes(const ResultEntries& entries) {
   uint64_t size_bytes = 0;
@@ -77,13 +91,16 @@ void JobSaver::store_checkpoints_when_due() {
   const Timeouts timeouts = state_.get_timeouts();
   const JobHistory& history = state_.history;
   if (std::exchange(step_index_, history.get_step_index()) != history.get_step_index()) step_start_time_ = state_.now;
-  // A job with saved sums is not short, but its members may be replaced sooner than that.
-  if (state_.now < timeouts.failure / 2 && history.get_saved_sums().empty()) return;
-  const bool is_tile_due = state_.now >= next_tile_checkpoint_time_;
+  const Seconds max_interval = omit_short_interval(get_max_checkpoint_interval(state_));
+  if (state_.now < std::min(timeouts.failure / 2, max_interval)) return;
+  // The sums of a new root that has not loaded the last checkpoint would supersede larger ones.
+  const bool is_tile_due =
+      state_.now >= next_tile_checkpoint_time_ && history.get_root_epoch() + 1 >= state_.get_epoch();
   const std::pair counts(step_index_, is_tile_due ? history.get_finished_tiles().size() : 0);
   const uint64_t saved_row_count = is_tile_due ? history.get_saved_sums().count_rows() : 0;
   const bool includes_tiles = counts.second != 0 || saved_row_count != 0;
-  const Seconds interval = includes_tiles ? timeouts.get_checkpoint_interval() : timeouts.failure / 2;
+  const Seconds interval =
+      std::min(includes_tiles ? timeouts.get_checkpoint_interval() : timeouts.failure / 2, max_interval);
   const bool has_new_sums = saved_row_count != 0 && saved_row_count != stored_row_count_;
   if ((counts <= stored_counts_ && !has_new_sums) || state_.now - checkpoint_time_ < interval) return;
   checkpoint_time_ = state_.now;
@@ -95,8 +112,11 @@ void JobSaver::store_checkpoints_when_due() {
     action.tiles = create_tile_checkpoint();
   if (action.tiles) {
     const uint64_t size_bytes = count_bytes(history.get_entries()) + history.get_saved_sums().count_bytes();
-    next_tile_checkpoint_time_ = state_.now + std::max(static_cast<double>(size_bytes) / kTileCheckpointBytesPerSecond,
-                                                       (state_.now - step_start_time_) * kTileCheckpointIntervalPerAge);
+    const Seconds age_interval =
+        std::min((state_.now - step_start_time_) * kTileCheckpointIntervalPerAge, max_interval);
+    next_tile_checkpoint_time_ =
+        state_.now +
+        omit_short_interval(std::max(static_cast<double>(size_bytes) / kTileCheckpointBytesPerSecond, age_interval));
   }
   if (std::exchange(stored_counts_, counts).first == counts.first && !action.tiles) return;
   is_storing_checkpoints_ = true;

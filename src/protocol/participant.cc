@@ -52,7 +52,10 @@ void Participant::observe_reducer() {
       1 - static_cast<double>(reducer->get_unacknowledged_count()) / static_cast<double>(layout.tiles.size());
   const bool is_new_step = running_step_index_ != state_.history.get_step_index();
   const bool is_new_round = std::exchange(running_round_, reducer->get_round()) != reducer->get_round();
-  if (running_step_index_ && (is_new_step || is_new_round)) monitor_->record_progress();
+  if (running_step_index_ && (is_new_step || is_new_round)) {
+    monitor_->record_progress();
+    saver_.advance_time();  // The root may be lost before its next tick.
+  }
   if (is_new_step) {
     running_step_index_ = state_.history.get_step_index();
     state_.replan_cost_model.begin_step(layout, step_fraction, state_.now);

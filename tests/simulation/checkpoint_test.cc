@@ -84,6 +84,33 @@ TEST(CheckpointTest, KeepsTheTilesOfOwnersThatAreLostWithTheirNeighbors) {
   }
 }
 
+TEST(CheckpointTest, AdvancesWhileAllMembersAreLostWithinTheCheckpointInterval) {
+  constexpr Seconds kJobSeconds = 6;
+  constexpr Seconds kLifetime = 0.4;
+  constexpr size_t kMaxReplacementCount = 60;  // The members then have lived for 4 times kJobSeconds.
+  // The job keeps its progress as decisions, as finished tiles, or as saved sums.
+  for (const auto& [step_count, tile_count] : {std::pair(60U, 1U), std::pair(1U, 120U), std::pair(1U, 1U)}) {
+    SimulatedCluster cluster({.machine_count = 2,
+                              .job = {.row_count = 4'000'000'000,
+                                      .step_count = step_count,
+                                      .min_tile_count = tile_count,
+                                      .max_tile_count = tile_count,
+                                      .group_count = tile_count},
+                              .tile_seconds = kJobSeconds / step_count / tile_count,
+                              .shards_per_machine = 16,
+                              .tick_seconds = 0.05});
+    size_t replacement_count = 0;
+    for (; replacement_count <= kMaxReplacementCount; ++replacement_count) {
+      const size_t plan_count = cluster.store.plans.size();
+      cluster.run_until([&] { return cluster.store.plans.size() > plan_count; }, 60);
+      if (cluster.run_until_outcome(kLifetime)) break;
+      replace_cluster(cluster, 2);
+    }
+    fmt::println("{} replacements", replacement_count);
+    EXPECT_LE(replacement_count, kMaxReplacementCount) << "step_count=" << step_count << ", tile_count=" << tile_count;
+  }
+}
+
 TEST(CheckpointTest, RepeatsOnlyTheStepIfItsCheckpointIsLost) {
   const auto cluster = start_job(8);
   replace_cluster(*cluster, 8);
