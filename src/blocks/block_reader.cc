@@ -1,6 +1,8 @@
 #include "blocks/block_reader.h"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -16,6 +18,11 @@ constexpr std::chrono::seconds kPrefetchLifetime{2};
 constexpr int64_t kAdviceCountPerMiss = 512;
 constexpr size_t kMaxWaitingCount = 4096;
 constexpr uint64_t kBatchWindowDivisor = 8;
+constexpr size_t kMaxProbeBlockCount = 1024;
+// Exceeds the burst that a throttled disk allows.
+constexpr double kProbeSeconds = 0.25;
+
+thread_local BlockReadTotals block_read_totals;
 
 }  // namespace
 
@@ -64,6 +71,8 @@ BlockRead BlockReader::read_block(const BlockLocation& location, IoMode mode, Jo
   std::unique_lock lock(mutex_);
   if (const auto found = prefetches_by_checksum_.find(location.entry.checksum); found != prefetches_by_checksum_.end())
     result = take_prefetch(found->second);
+  if (recent_blocks_.size() == kMaxProbeBlockCount) recent_blocks_.pop_front();
+  recent_blocks_.push_back(location);
   lock.unlock();
   if (!result.valid() && mode == IoMode::kBuffered) {
     // A copy on this thread leaves the block in its CPU's cache.
@@ -78,11 +87,49 @@ BlockRead BlockReader::read_block(const BlockLocation& location, IoMode mode, Jo
     start_batch(batch);
   }
   start_prefetches(cache);
+  block_read_totals.size_bytes += location.entry.size;
+  if (result.wait_for(Clock::duration::zero()) == std::future_status::ready) return result.get();
+  const bool stays_in_memory = cache.can_keep_in_memory(location.entry.size, /*evicts_running_jobs=*/false);
   const InputWaitScope wait_scope;
-  if (result.wait_for(kReadTimeout) == std::future_status::ready) return result.get();
+  const Stopwatch stopwatch;
+  const bool is_ready = result.wait_for(kReadTimeout) == std::future_status::ready;
+  if (!stays_in_memory) block_read_totals.wait_seconds += stopwatch.get_seconds();
+  if (is_ready) return result.get();
   lock.lock();
   stalled_read_ = std::move(result);
   return {BlockRead::Status::kLate};
+}
+
+BlockReadTotals BlockReader::get_thread_totals() { return block_read_totals; }
+
+double BlockReader::measure_read_rate() {
+  std::unique_lock lock(mutex_);
+  const std::vector<BlockLocation> blocks(recent_blocks_.rbegin(), recent_blocks_.rend());
+  lock.unlock();
+  uint64_t max_size = 0;
+  for (const BlockLocation& block : blocks) max_size = std::max(max_size, pad_block_size(block.entry.size));
+  // All reads share one buffer, whose content is not used.
+  struct alignas(kSegmentPageBytes) Page {
+    std::array<std::byte, kSegmentPageBytes> bytes;
+  };
+  std::vector<Page> pages(max_size / kSegmentPageBytes);
+  const std::span<std::byte> buffer = std::as_writable_bytes(std::span(pages));
+  const Stopwatch stopwatch;
+  uint64_t size_bytes = 0;
+  // Batches double, so that a slow disk exceeds kProbeSeconds by little.
+  for (size_t index = 0; index < blocks.size() && stopwatch.get_seconds() < kProbeSeconds;) {
+    const size_t count = std::min({index + 1, kMaxBatchedReadCount, blocks.size() - index});
+    std::vector<const std::filesystem::path*> paths;
+    std::vector<FileRead> reads;
+    for (const BlockLocation& block : std::span(blocks).subspan(index, count)) {
+      paths.push_back(&block.segment->path);
+      reads.push_back({.offset = block.entry.offset, .output = buffer.first(pad_block_size(block.entry.size))});
+    }
+    read_stored_blocks(paths, reads, IoMode::kDirect);
+    for (const FileRead& read : reads) size_bytes += read.is_complete ? read.output.size() : 0;
+    index += count;
+  }
+  return size_bytes == 0 ? HUGE_VAL : static_cast<double>(size_bytes) / stopwatch.get_seconds();
 }
 
 void BlockReader::prefetch_block(const BlockLocation& location, IoMode mode, const JobCache& cache) {

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <chrono>
 #include <cstdint>
+#include <deque>
 #include <future>
 #include <list>
 #include <memory>
@@ -28,6 +29,12 @@ struct BlockRead {
   SharedBuffer content;  // Null unless it is complete.
 };
 
+// Of one thread's calls to BlockReader::read_block.
+struct BlockReadTotals {
+  double wait_seconds = 0;  // Without the waits for blocks that then stay in memory.
+  uint64_t size_bytes = 0;  // Without those that the page cache has returned at once.
+};
+
 // Reads blocks on its own threads, so that a hung disk blocks no task for long. Prefetches start in the order of their
 // requests, while the unused ones hold at most `max_prefetch_bytes` or one block. Checks no content. Thread-safe.
 class BlockReader {
@@ -42,6 +49,11 @@ class BlockReader {
 
   // Frees the prefetches that were requested with `cache`.
   void cancel_prefetches(const JobCache& cache);
+
+  [[nodiscard]] static BlockReadTotals get_thread_totals();
+  // Reads again the latest blocks of read_block, briefly and with direct I/O. Returns the bytes per
+  // second, or infinity if none of them is left. Blocks for as long as the disk does.
+  [[nodiscard]] double measure_read_rate();
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -72,6 +84,7 @@ class BlockReader {
   uint64_t started_bytes_ = 0;
   std::atomic<int64_t> advice_count_ = 0;  // Further buffered prefetches that start a read. Renewed by each miss.
   Result stalled_read_;
+  std::deque<BlockLocation> recent_blocks_;  // Of read_block. The latest is last.
   IoThreadPool threads_{8};
 };
 

@@ -75,6 +75,7 @@ class BlockStore final : private DiskSharer {
   SharedBuffer read_block(BlockUsage& usage, const BlockKey& key, JobCache& cache);
   void prefetch_block(BlockUsage& usage, const BlockKey& key, JobCache& cache);
   void start_prefetches(JobCache& cache) { reader_.start_prefetches(cache); }
+  [[nodiscard]] double measure_read_rate() { return reader_.measure_read_rate(); }
   // Returns the block's size if it is present, and protects it from eviction.
   std::optional<uint64_t> use_block(BlockUsage& usage, const BlockKey& key);
   [[nodiscard]] bool is_block_written(const BlockKey& key) const;

@@ -159,14 +159,86 @@ TEST(GridTest, UsesTheGridOnLocalFilesOnlyOnceTheyArePrepared) {
   EXPECT_EQ(prepared.built_row_count, 0);
 }
 
-TEST(GridTest, LeavesLocalBlocksWithASlowHolder) {
+size_t count_slow_members(const SimulatedCluster& cluster) {
+  return std::ranges::count_if(cluster.get_latest_plan()->get_content().slots(), &wire::Member::is_slow);
+}
+
+// The others build the blocks of their own rows in its column groups, and it keeps its blocks.
+TEST(GridTest, CountsTheLocalColumnGroupsOfASlowHolderByRows) {
   SimulationOptions options = create_options(12, /*has_second_copies=*/false);
   options.replica_count = 1;
+  options.job.step_count = 3;
   SimulatedCluster cluster(prepare_blocks(options));
   cluster.workers[5]->host_slowdown = 10;
+  EXPECT_LT(measure_slowdown(cluster), 2);
+  EXPECT_EQ(count_slow_members(cluster), 1);
+  EXPECT_LT(get_built_fraction(cluster), 1.0 / 12);
+}
+
+// The parameter is SimulationOptions::replica_count.
+class SlowDiskTest : public testing::TestWithParam<size_t> {
+ protected:
+  static constexpr size_t kMachineCount = 24;
+  static constexpr size_t kSlowMachine = 5;
+
+  // Three passes of about 10 s in one row group.
+  static SimulationOptions create_prepared_options() {
+    SimulationOptions options = create_options(kMachineCount, /*has_second_copies=*/false);
+    options.replica_count = GetParam();
+    options.job.step_count = 3;
+    return prepare_blocks(options);
+  }
+
+  // Returns a cluster for the job after that of `previous`, whose workers have not restarted.
+  static std::unique_ptr<SimulatedCluster> create_next_cluster(const SimulatedCluster& previous) {
+    SimulationOptions options = previous.options;
+    options.disks = previous.disks;
+    auto cluster = std::make_unique<SimulatedCluster>(options);
+    for (size_t machine = 0; machine < kMachineCount; ++machine)
+      cluster->workers[machine]->copy_speeds(*previous.workers[machine], /*idle_seconds=*/30);
+    return cluster;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, SlowDiskTest, testing::Values(0, 1, 2));
+
+TEST_P(SlowDiskTest, AvoidsASlowDiskInLaterSearchesUntilItRecovers) {
+  SimulatedCluster healthy(create_prepared_options());
+  const Seconds healthy_time = measure_job(healthy);
+  SimulatedCluster first(healthy.options);
+  first.workers[kSlowMachine]->disk_slowdown = 20;
+  EXPECT_LT(measure_job(first), 1.6 * healthy_time);
+  EXPECT_EQ(first.store.plans.size(), 2);
+
+  const auto second = create_next_cluster(first);
+  EXPECT_LT(measure_job(*second), 1.25 * healthy_time);
+  EXPECT_EQ(second->store.plans.size(), 1);
+  EXPECT_LT(get_built_fraction(*second), 1.0 / kMachineCount);
+
+  const auto third = create_next_cluster(*second);
+  third->workers[kSlowMachine]->disk_slowdown = 1;
+  EXPECT_LT(measure_job(*third), 1.1 * healthy_time);
+  EXPECT_EQ(third->get_latest_plan()->get_member_count(), kMachineCount);
+  EXPECT_EQ(count_slow_members(*third), 0);
+  EXPECT_LT(get_built_fraction(*third), get_built_fraction(healthy) + 0.005);
+}
+
+TEST_P(SlowDiskTest, KeepsThePlanIfAllDisksAreSlow) {
+  SimulatedCluster cluster(create_prepared_options());
+  // The members begin to wait at different times.
+  for (size_t machine = 0; machine < kMachineCount; ++machine) {
+    cluster.schedule_event(machine == kSlowMachine ? 1 : 3,
+                           [&cluster, machine] { cluster.workers[machine]->disk_slowdown = 8; });
+  }
   measure_job(cluster);
-  EXPECT_TRUE(std::ranges::any_of(cluster.get_latest_plan()->get_content().slots(), &wire::Member::is_slow));
-  EXPECT_EQ(cluster.built_row_count, 0);
+  EXPECT_EQ(cluster.store.plans.size(), 1);
+}
+
+TEST_P(SlowDiskTest, KeepsThePlanAfterOneStalledRead) {
+  SimulatedCluster cluster(create_prepared_options());
+  cluster.schedule_event(3, [&] { cluster.workers[kSlowMachine]->disk_slowdown = 2000; });
+  cluster.schedule_event(3.1, [&] { cluster.workers[kSlowMachine]->disk_slowdown = 1; });
+  measure_job(cluster);
+  EXPECT_EQ(cluster.store.plans.size(), 1);
 }
 
 // A preparation of about 60 s, with one tile for each column group.

@@ -73,10 +73,11 @@ void SimulatedWorker::run_next_task() {
   if (cluster_.now < blocking_end_time)
     return schedule_event(cluster_.options.tick_seconds, [this] { run_next_task(); });
   const Seconds seconds = host_slowdown * running_task_->run_part(running_task_->next_part_index++);
-  schedule_event(seconds, [this, seconds, task_slowdown = host_slowdown * running_task_->slowdown] {
-    if (seconds > 0) record_task_time(seconds, task_slowdown);
-    run_next_task();
-  });
+  schedule_event(seconds + disk_reads_.wait_seconds,
+                 [this, seconds, task_slowdown = host_slowdown * running_task_->slowdown] {
+                   if (seconds > 0) record_task_time(seconds, task_slowdown);
+                   run_next_task();
+                 });
 }
 
 void SimulatedWorker::cancel_tasks() {
@@ -85,11 +86,30 @@ void SimulatedWorker::cancel_tasks() {
 }
 
 void SimulatedWorker::record_task_time(Seconds seconds, double task_slowdown) {
-  task_seconds_ += seconds;
+  task_seconds_ += seconds + disk_reads_.wait_seconds;
+  disk_reads_.busy_seconds = seconds;
+  disk_meter_.record_task(std::exchange(disk_reads_, {}), get_meter_time());
   process_cpu_seconds_ += seconds * cpu_share;
   speed_meter_.record_task(seconds, has_other_jobs ? seconds / task_slowdown : seconds * cpu_share);
-  if (!speed_meter_.is_sample_due(cluster_.now)) return;
-  speed_meter_.finish_sample(cluster_.now, process_cpu_seconds_, has_other_jobs ? 1 : 1 / (task_slowdown * cpu_share));
+  if (!speed_meter_.is_sample_due(get_meter_time())) return;
+  speed_meter_.finish_sample(get_meter_time(), process_cpu_seconds_,
+                             has_other_jobs ? 1 : 1 / (task_slowdown * cpu_share));
+}
+
+void SimulatedWorker::copy_speeds(const SimulatedWorker& previous, Seconds idle_seconds) {
+  disk_slowdown = previous.disk_slowdown;
+  process_cpu_seconds_ = previous.process_cpu_seconds_;
+  speed_meter_ = previous.speed_meter_;
+  disk_meter_ = previous.disk_meter_;
+  meter_time_offset_ = previous.get_meter_time() + idle_seconds;
+}
+
+// A healthy disk reads one byte in each second of a task.
+wire::Speed SimulatedWorker::measure_speed() {
+  if (disk_meter_.try_start_probe(get_meter_time())) disk_meter_.finish_probe(1 / disk_slowdown, get_meter_time());
+  wire::Speed speed = disk_meter_.scale_speed(speed_meter_.get_speed(get_meter_time()), get_meter_time());
+  speed.set_core_count(cluster_.options.host_core_count);
+  return speed;
 }
 
 Seconds SimulatedWorker::reserve_uplink() {
@@ -181,12 +201,7 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                                  statistics.set_is_filling_cache(is_filling_cache);
                                  return statistics;
                                },
-                           .get_speed =
-                               [this] {
-                                 wire::Speed speed = speed_meter_.get_speed(cluster_.now);
-                                 speed.set_core_count(cluster_.options.host_core_count);
-                                 return speed;
-                               },
+                           .get_speed = [this] { return measure_speed(); },
                            .get_queue_status =
                                [this] {
                                  wire::QueueStatus status;
@@ -364,11 +379,20 @@ void SimulatedWorker::perform_action(const ComputeTile& action) {
   result.partials.resize(kept_count);
   result.partials.push_back(sum);
   const auto run_part = [=, this, table_seconds = cluster_.options.table_seconds * slowdown](size_t index) {
-    return shard_seconds[index] * (count_shard(action.shards[index]) - 1 + use_blocks(tile, action.shards[index])) +
-           (index == 0 ? table_seconds : 0);
+    const double setup_cost = count_shard(action.shards[index]) - 1;
+    const double block_cost = use_blocks(tile, action.shards[index]);
+    if (disk_slowdown != 1 && block_cost == cluster_.options.stored_block_cost && is_shared(action.shards[index])) {
+      const Seconds seconds = shard_seconds[index] * block_cost;
+      disk_reads_ = {.wait_seconds = seconds * (disk_slowdown - 1), .read_bytes = seconds};
+    }
+    return shard_seconds[index] * (setup_cost + block_cost) + (index == 0 ? table_seconds : 0);
   };
   enqueue_task(action.task.tile_index,
                {run_part, action.shards.size(), create_result_reply(action.token, std::move(result))});
+}
+
+void SimulatedWorker::perform_action(const BeginEpoch& action) {
+  if (action.plan->get_member(action.slot).is_slow()) disk_meter_.record_demotion(get_meter_time());
 }
 
 void SimulatedWorker::perform_action(const ListWorkers& /*action*/) {

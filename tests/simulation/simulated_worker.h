@@ -3,6 +3,7 @@
 #include <memory>
 #include <set>
 
+#include "protocol/membership/disk_meter.h"
 #include "protocol/membership/speed_meter.h"
 #include "protocol/placement/block_summary.h"
 #include "simulation/partial_memory.h"
@@ -23,6 +24,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void drain_worker();
   // As a job of a higher priority does. Has no effect unless the worker is a member.
   void suspend_job();
+  // Continues as the process `previous` of another cluster, `idle_seconds` after that cluster's current time.
+  void copy_speeds(const SimulatedWorker& previous, Seconds idle_seconds);
   // Queues one bulk message, and returns the time until it has been sent.
   Seconds reserve_uplink();
   [[nodiscard]] const Participant* get_participant() const { return participant_.get(); }
@@ -42,6 +45,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   double cpu_share = 1;         // The part of its core that the process gets, which explains as much of `slowdown`.
   bool has_other_jobs = false;  // Their threads explain the rest, instead of a slow processor.
   double work_factor = 1;       // Lengthens tasks at the same speed, as a cold cache does.
+  // Of counting the stored blocks of other members' rows. Those of its own rows are in memory.
+  double disk_slowdown = 1;
   bool is_input_throttled = false;
   bool is_filling_cache = false;
   Seconds bulk_message_seconds = 0;
@@ -80,6 +85,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   [[nodiscard]] uint64_t get_shard_rows() const;
   Event create_result_reply(StepToken token, TaskResult result);
   void record_task_time(Seconds seconds, double task_slowdown);
+  [[nodiscard]] Seconds get_meter_time() const { return cluster_.now + meter_time_offset_; }
+  wire::Speed measure_speed();
   // Schedules the result of a merge or finalization of `partial_count` sums.
   void schedule_merge(Seconds delay, StepToken token, uint32_t tile_index, size_t partial_count, TaskResult result);
   [[nodiscard]] double compute_share(RowRange rows) const;
@@ -105,7 +112,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void perform_action(const CheckOutcome& action);
   void perform_action(const StoreOutcome& action);
   void perform_action(const CancelTasks& /*action*/) { cancel_tasks(); }
-  void perform_action(const BeginEpoch& /*action*/) {}
+  void perform_action(const BeginEpoch& action);
   void perform_action(const AnnounceTiles& /*action*/) {}
   void perform_action(const ReleaseAdmission& /*action*/) {}
   void perform_action(const RecordStatistics& /*action*/) {}
@@ -123,6 +130,9 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   Seconds task_seconds_ = 0;
   Seconds process_cpu_seconds_ = 0;
   SpeedMeter speed_meter_;
+  DiskMeter disk_meter_{/*thread_count=*/1};
+  Seconds meter_time_offset_ = 0;
+  DiskMeter::Task disk_reads_;  // Of the running part of a task.
   std::shared_ptr<Participant> participant_;
   uint32_t step_index_ = 0;
   std::set<RowRange> prepared_shards_;  // In this step.

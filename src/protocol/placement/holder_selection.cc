@@ -104,9 +104,10 @@ void write_row_groups(const PlanRequest& request, const Grid& grid, wire::Plan& 
       const PlanCandidate* candidate = grid.slots[slot];
       const wire::Member& member = plan.slots(static_cast<int>(slot));
       if (candidate == nullptr) continue;
-      // A slow member that keeps its rows would need as long for those as for its column groups.
+      // In a preparation, a slow member that keeps its rows needs as long for those as for its column groups. A search
+      // leaves them to their second holders, or else counts them by rows.
       const bool keeps_rows = 2 * grid.width * list_rows(plan, {slot, slot + 1}).size() >= rows.size();
-      if (member.is_slow() && !(moves_blocks && keeps_rows)) continue;
+      if (member.is_slow() && !(moves_blocks && request.job.moves_blocks() && keeps_rows)) continue;
       const bool reads_rows = rows.compute_difference(decode_range_set(candidate->reply.readable_rows())).empty();
       const bool is_holder = moves_blocks || reads_rows;
       holder_majority += is_holder ? 1 : -1;

@@ -29,7 +29,7 @@ struct EngineResources {
                          cache};
   ResidentMemoryMonitor resident_memory_monitor{cache, options.memory_limit};
   ObjectChunkCache object_chunk_cache{cache};
-  SpeedRecorder speed_recorder;
+  SpeedRecorder speed_recorder{memory_budget.get_thread_count(), [this] { return block_store.measure_read_rate(); }};
   ExchangeDispatcher exchange_dispatcher{
       [this](const WorkerIdentity& peer, Bytes header, Bytes payload, uint64_t flow_id, std::shared_ptr<void> charge) {
         services.transport.send_frame(peer, Channel::kExchange, std::move(header), std::move(payload), flow_id,

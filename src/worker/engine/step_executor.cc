@@ -30,16 +30,21 @@ struct TaskTimes {
   double seconds = 0;  // Without the time that is lent to small jobs, which is no sign of a slow member.
   double input_wait_seconds = 0;
   double cpu_seconds = 0;
+  BlockReadTotals block_reads;
 };
 
 // Returns the calling thread's times since its previous call.
 TaskTimes take_task_times() {
   thread_local const Stopwatch stopwatch;
   thread_local TaskTimes totals;
-  const TaskTimes previous = std::exchange(totals, {stopwatch.get_seconds() - Preemptor::suspended_seconds,
-                                                    InputWaitScope::get_thread_seconds(), get_thread_cpu_seconds()});
-  return {totals.seconds - previous.seconds, totals.input_wait_seconds - previous.input_wait_seconds,
-          totals.cpu_seconds - previous.cpu_seconds};
+  const TaskTimes previous = std::exchange(
+      totals, {stopwatch.get_seconds() - Preemptor::suspended_seconds, InputWaitScope::get_thread_seconds(),
+               get_thread_cpu_seconds(), BlockReader::get_thread_totals()});
+  return {totals.seconds - previous.seconds,
+          totals.input_wait_seconds - previous.input_wait_seconds,
+          totals.cpu_seconds - previous.cpu_seconds,
+          {totals.block_reads.wait_seconds - previous.block_reads.wait_seconds,
+           totals.block_reads.size_bytes - previous.block_reads.size_bytes}};
 }
 
 std::shared_ptr<void> reserve_handler_memory(JobCache& cache, RowRange shard) {
@@ -149,7 +154,9 @@ void StepExecutor::record_task_times() {
   const uint32_t thread_count = resources_.memory_budget.get_thread_count();
   task_seconds_ += times.seconds / thread_count;
   input_wait_seconds_ += times.input_wait_seconds / thread_count;
-  resources_.speed_recorder.record_task(times.seconds - times.input_wait_seconds, times.cpu_seconds);
+  resources_.speed_recorder.record_task({times.seconds - times.input_wait_seconds, times.block_reads.wait_seconds,
+                                         static_cast<double>(times.block_reads.size_bytes)},
+                                        times.cpu_seconds);
 }
 
 void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
@@ -189,6 +196,7 @@ void StepExecutor::start_action(const BeginEpoch& action) {
   loader_->get_blocks().start_streaming(action.streaming_seconds);
   lookup_state_ = LookupState::kNone;
   is_cold_ = action.plan->get_member(action.slot).is_cold();
+  if (action.plan->get_member(action.slot).is_slow()) resources_.speed_recorder.record_demotion();
   if (const auto& s3_client = resources_.options.storage.s3_client)
     request_rate_share_ = s3_client->divide_request_rate(action.plan->get_member_count());
 }
@@ -530,7 +538,7 @@ void StepExecutor::start_action(ProbeSpeed /*action*/) {
       take_task_times();
       run_speed_probe();
       const TaskTimes times = take_task_times();
-      self->resources_.speed_recorder.record_task(times.seconds, times.cpu_seconds);
+      self->resources_.speed_recorder.record_task({times.seconds}, times.cpu_seconds);
       --self->unfinished_probe_count_;
     };
     loader_->get_task_queue().submit_task(UINT64_MAX, probe, {Activity::kPeerWait});

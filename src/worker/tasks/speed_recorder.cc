@@ -48,19 +48,34 @@ void run_speed_probe() {
   }
 }
 
-void SpeedRecorder::record_task(Seconds busy_seconds, Seconds cpu_seconds) {
+void SpeedRecorder::record_task(const DiskMeter::Task& task, Seconds cpu_seconds) {
   const std::lock_guard lock(mutex_);
-  meter_.record_task(busy_seconds, cpu_seconds);
   const Seconds now = stopwatch_.get_seconds();
+  disk_meter_.record_task(task, now);
+  meter_.record_task(task.busy_seconds, cpu_seconds);
   if (meter_.is_sample_due(now)) {
     meter_.finish_sample(now, read_clock(CLOCK_PROCESS_CPUTIME_ID), measure_processor_speed());
   }
 }
 
-wire::Speed SpeedRecorder::get_speed() const {
+void SpeedRecorder::record_demotion() {
+  const std::lock_guard lock(mutex_);
+  disk_meter_.record_demotion(stopwatch_.get_seconds());
+}
+
+void SpeedRecorder::probe_disk() {
+  const double bytes_per_second = measure_read_rate_();
+  const std::lock_guard lock(mutex_);
+  disk_meter_.finish_probe(bytes_per_second, stopwatch_.get_seconds());
+}
+
+wire::Speed SpeedRecorder::get_speed() {
   static const wire::Speed cores = describe_cores();
   const std::lock_guard lock(mutex_);
-  wire::Speed speed = meter_.get_speed(stopwatch_.get_seconds());
+  const Seconds now = stopwatch_.get_seconds();
+  if (disk_meter_.try_start_probe(now) && !probe_thread_.try_submit_task([this] { probe_disk(); }))
+    disk_meter_.finish_probe(/*bytes_per_second=*/0, now);
+  wire::Speed speed = disk_meter_.scale_speed(meter_.get_speed(now), now);
   speed.MergeFrom(cores);
   return speed;
 }

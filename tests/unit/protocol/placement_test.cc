@@ -157,7 +157,7 @@ TEST(PlacementTest, FetchesTheBlocksOfNewLocalRowsOnlyWithRoom) {
   }
 }
 
-TEST(PlacementTest, KeepsLocalColumnGroupsAtASlowMember) {
+TEST(PlacementTest, KeepsLocalColumnGroupsAtASlowMemberOnlyInAPreparation) {
   for (const bool is_prepared : {false, true}) {
     PlanRequest request = create_local_request(/*moves_blocks=*/!is_prepared);
     if (is_prepared) report_blocks(request, 250);
@@ -171,8 +171,10 @@ TEST(PlacementTest, KeepsLocalColumnGroupsAtASlowMember) {
     request.candidates[3].reply.set_is_lagging(true);
     const PlanPointer plan = build_plan(request).plan;
     ASSERT_TRUE(plan->get_member(*plan->find_slot(4)).is_slow());
-    EXPECT_EQ(count_held_groups(*plan, 4), 25);
-    EXPECT_EQ(plan->get_content().row_groups(0).holders(), request.previous->get_content().row_groups(0).holders());
+    EXPECT_EQ(count_held_groups(*plan, 4), is_prepared ? 0 : 25);
+    std::string expected_holders = request.previous->get_content().row_groups(0).holders();
+    if (is_prepared) std::ranges::replace(expected_holders, static_cast<char>(*plan->find_slot(4) + 1), '\0');
+    EXPECT_EQ(plan->get_content().row_groups(0).holders(), expected_holders);
   }
 }
 

@@ -1,0 +1,98 @@
+#include "protocol/membership/disk_meter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "protocol/membership/speed_comparison.h"
+
+namespace exactsplit {
+namespace {
+
+// Of each thread's task time. One task fills at most its thread's part of a sample, so one stall lowers at most two.
+constexpr Seconds kSampleSeconds = 1;
+// These samples take about as long as the other members need to build a demoted member's blocks.
+constexpr size_t kSampleCount = 4;
+// A worker is evidently slow only for this long after a sample.
+constexpr Seconds kMaxEvidenceAge = 3;
+// Peers compare themselves with a worker's lowest sample of this period. Where all disks are slow, the members begin
+// and end their waits at different times.
+constexpr Seconds kSampleLifetime = 60;
+// A demotion ends although the disk is as slow as before, because the blocks may now fit in memory.
+constexpr Seconds kDemotionLifetime = 600;
+// Keeps noise in the speeds of the processors from ending a demotion.
+constexpr double kDemotionHysteresis = 2;
+constexpr Seconds kProbeInterval = 5;
+// Of a probe's rate over that of the slow samples, which includes the tasks' own time.
+constexpr double kMinRecoveryFactor = 3;
+
+}  // namespace
+
+void DiskMeter::record_task(const Task& task, Seconds now) {
+  const double scale = kSampleSeconds / std::max(kSampleSeconds, task.busy_seconds + task.wait_seconds);
+  totals_.busy_seconds += scale * task.busy_seconds;
+  totals_.wait_seconds += scale * task.wait_seconds;
+  totals_.read_bytes += scale * task.read_bytes;
+  const Seconds seconds = totals_.busy_seconds + totals_.wait_seconds;
+  if (seconds < kSampleSeconds * thread_count_) return;
+  // A speed of 0 would mean that it is unknown.
+  constexpr double kMinBusyShare = 1e-3;
+  samples_.push_back(
+      {std::max(kMinBusyShare, totals_.busy_seconds / seconds), totals_.read_bytes * thread_count_ / seconds, now});
+  totals_ = {};
+  while (samples_.size() > kSampleCount && samples_.front().end_time + kSampleLifetime < now) samples_.pop_front();
+}
+
+std::optional<DiskMeter::Sample> DiskMeter::summarize_latest_samples() const {
+  if (samples_.size() < kSampleCount) return std::nullopt;
+  const auto latest = samples_ | std::views::drop(samples_.size() - kSampleCount);
+  return Sample{std::ranges::max(latest, {}, &Sample::busy_share).busy_share,
+                std::ranges::min(latest, {}, &Sample::bytes_per_second).bytes_per_second, samples_.back().end_time};
+}
+
+bool DiskMeter::is_demoted(Seconds now) const { return demotion_ && now < demotion_->end_time + kDemotionLifetime; }
+
+void DiskMeter::record_demotion(Seconds now) {
+  const std::optional<Sample> latest = summarize_latest_samples();
+  if (!latest || latest->busy_share >= compute_min_speed({1}) || latest->end_time + kSampleLifetime < now) return;
+  demotion_ = {latest->busy_share, latest->bytes_per_second, now};
+}
+
+bool DiskMeter::try_start_probe(Seconds now) {
+  if (!is_demoted(now) || now < next_probe_time_) return false;
+  next_probe_time_ = HUGE_VAL;
+  return true;
+}
+
+void DiskMeter::finish_probe(double bytes_per_second, Seconds now) {
+  next_probe_time_ = now + kProbeInterval;
+  if (!demotion_ || bytes_per_second <= kMinRecoveryFactor * demotion_->bytes_per_second) return;
+  demotion_.reset();
+  samples_.clear();
+  totals_ = {};
+}
+
+wire::Speed DiskMeter::scale_speed(wire::Speed speed, Seconds now) const {
+  double lowest_share = 1;
+  for (const Sample& sample : samples_) {
+    if (now <= sample.end_time + kSampleLifetime) lowest_share = std::min(lowest_share, sample.busy_share);
+  }
+  std::optional<Sample> evidence = summarize_latest_samples();
+  if (is_demoted(now)) {
+    lowest_share = demotion_->busy_share / kDemotionHysteresis;
+    evidence = {.busy_share = lowest_share, .end_time = now};
+  }
+  if (evidence && now <= evidence->end_time + kMaxEvidenceAge) {
+    // Tasks that mostly wait give the SpeedMeter few samples.
+    if (evidence->busy_share < compute_min_speed({1})) {
+      speed.set_recent_peak(std::max(speed.recent_peak(), speed.latest()));
+      speed.set_age_seconds(std::min(speed.age_seconds(), now - evidence->end_time));
+    }
+    speed.set_recent_peak(speed.recent_peak() * evidence->busy_share);
+    speed.set_processor(speed.processor() * evidence->busy_share);
+  }
+  speed.set_latest(speed.latest() * lowest_share);
+  return speed;
+}
+
+}  // namespace exactsplit
