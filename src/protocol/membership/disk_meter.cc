@@ -15,9 +15,13 @@ constexpr Seconds kSampleSeconds = 1;
 constexpr size_t kSampleCount = 4;
 // A worker is evidently slow only for this long after a sample.
 constexpr Seconds kMaxEvidenceAge = 3;
+constexpr Seconds kMaxPlanningTime = 30;
 // Peers compare themselves with a worker's lowest sample of this period. Where all disks are slow, the members begin
-// and end their waits at different times.
-constexpr Seconds kSampleLifetime = 60;
+// and end their waits at different times, and some wait only once they have a demoted member's blocks.
+constexpr Seconds kSampleLifetime = 300;
+// Of the time of a task that reads nothing from the disk. So a disk that is slow while it is read makes its worker slow
+// once the waits lengthen all tasks by 3/8, which is about what a demotion costs.
+constexpr double kMemoryTaskWeight = 1.0 / 8;
 // A demotion ends although the disk is as slow as before, because the blocks may now fit in memory.
 constexpr Seconds kDemotionLifetime = 600;
 // Keeps noise in the speeds of the processors from ending a demotion.
@@ -29,7 +33,8 @@ constexpr double kMinRecoveryFactor = 3;
 }  // namespace
 
 void DiskMeter::record_task(const Task& task, Seconds now) {
-  const double scale = kSampleSeconds / std::max(kSampleSeconds, task.busy_seconds + task.wait_seconds);
+  const double weight = task.read_bytes == 0 ? kMemoryTaskWeight : 1;
+  const double scale = weight * kSampleSeconds / std::max(kSampleSeconds, task.busy_seconds + task.wait_seconds);
   totals_.busy_seconds += scale * task.busy_seconds;
   totals_.wait_seconds += scale * task.wait_seconds;
   totals_.read_bytes += scale * task.read_bytes;
@@ -54,7 +59,7 @@ bool DiskMeter::is_demoted(Seconds now) const { return demotion_ && now < demoti
 
 void DiskMeter::record_demotion(Seconds now) {
   const std::optional<Sample> latest = summarize_latest_samples();
-  if (!latest || latest->busy_share >= compute_min_speed({1}) || latest->end_time + kSampleLifetime < now) return;
+  if (!latest || latest->busy_share >= compute_min_speed({1}) || latest->end_time + kMaxPlanningTime < now) return;
   demotion_ = {latest->busy_share, latest->bytes_per_second, now};
 }
 

@@ -51,6 +51,20 @@ TEST_F(DiskMeterTest, FindsATenthOfTheSpeedAfterFiveSeconds) {
   EXPECT_TRUE(is_slow_now());
 }
 
+TEST_F(DiskMeterTest, FindsASlowDiskWithFewOfTheBlocksOnlyIfItsWaitsCostMoreThanADemotion) {
+  const auto run_passes = [this](int disk_task_count) {
+    for (int pass = 0; pass < 20; ++pass) {
+      for (uint32_t index = 0; index < 100 * kDiskThreadCount; ++index) meter_.record_task({0.01}, now_);
+      now_ += 1;
+      run_tasks(disk_task_count, 0.005, 0.1);
+    }
+  };
+  run_passes(2);
+  EXPECT_FALSE(was_slow_);
+  run_passes(8);
+  EXPECT_TRUE(was_slow_);
+}
+
 TEST_F(DiskMeterTest, IgnoresOneStallOfAllThreads) {
   run_tasks(550, 0.01, 0);
   run_tasks(1, 0.01, 10);
@@ -58,11 +72,11 @@ TEST_F(DiskMeterTest, IgnoresOneStallOfAllThreads) {
   EXPECT_FALSE(was_slow_);
 }
 
-TEST_F(DiskMeterTest, ReportsItsLowestSampleToPeersForAMinute) {
+TEST_F(DiskMeterTest, ReportsItsLowestSampleToPeersForFiveMinutes) {
   run_tasks(8, 0.025, 0.25);
   run_tasks(1000, 0.01, 0);
   EXPECT_LT(get_speed().latest(), 0.1);
-  now_ += 60;
+  now_ += 300;
   EXPECT_EQ(get_speed().latest(), 1);
 }
 
