@@ -42,6 +42,7 @@ program has evidence that the rows may differ, so it refuses, and names the entr
 | Below `id,home,car`, the line `key,house,car` | A row | A second header that shares one name | Separate files |
 | `name,age,note` `Ann,35,900,` | A trailing delimiter | The row name `Ann`, and an empty `note` | `unnamed_field` |
 | `A,"x` and `B,y"` on two lines | One row with a line break | Two rows with stray quotes | An export with quoting |
+| `a.csv` and `a.parquet` with the same rows, or two CSV files with them in different orders | Two batches. Duplicate rows all count | An export beside its source | `input.expected_row_count`. Only the names, or a comparison of all cells, would show it. [A compressed copy](bugs/compressed-copies.md) is refused |
 | A page, frame or file without a checksum that holds 11 | 11 | 10, and a flipped bit | A writer's checksums, or a replica |
 | Two equal responses over plain HTTP | The object | The same corruption twice | `https://` |
 | An INT64 column without Arrow's schema | Integers | Durations in an unknown unit | Writing the schema |

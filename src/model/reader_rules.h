@@ -136,6 +136,8 @@ inline constexpr ReaderRule kShuffledRowNumbers{6};
 inline constexpr ReaderRule kAccountingZero{6};
 // A declared date may be a null token or have a space before its zone, and is refused if it has two readings.
 inline constexpr ReaderRule kExportedDates{6};
+// Two CSV files with the same decoded header, rows and partition values are refused, whatever their compression.
+inline constexpr ReaderRule kDuplicateCsvTexts{6};
 
 }  // namespace reader_rules
 }  // namespace exactsplit

@@ -12,7 +12,7 @@ void read_all_columns(const FileReader& reader) {
   TaskRunner task_runner;
   const size_t field_count = describe_csv_columns(reader, {}).size();
   const CsvContent content = open_csv_content(reader, "");
-  const CsvLayout layout = index_csv(content, {}, task_runner);
+  const CsvLayout layout = index_csv(content, {}, task_runner).layout;
   if (layout.blocks.empty()) return;
   const CsvBlock block = layout.blocks.front();
   std::vector<CsvColumnRequest> columns(field_count);

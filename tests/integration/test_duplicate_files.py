@@ -1,9 +1,12 @@
-"""Files with the same bytes."""
+"""Files with the same bytes, or with the same decoded text."""
 
+import bz2
+import gzip
 import json
 import shutil
 
 import numpy as np
+import pyarrow.csv
 import pyarrow.parquet
 import pytest
 from deployment import Deployment
@@ -24,6 +27,59 @@ def test_refuses_copy_except_under_reader_version_2(cluster, tmp_path, name):
     assert name in message
     policy = cluster.compute_policy(write_job(tmp_path, create_job(input={"reader_version": 2})))
     assert json.loads(policy)["row_count"] == 3600
+
+
+@pytest.mark.parametrize(
+    ("first", "second"), [("a.csv", "a.csv.gz"), ("a.csv.bz2", "backup/b.txt.gz"), ("a.csv.gz", "b.csv.gz")]
+)
+def test_refuses_compressed_copy_except_under_reader_version_5(cluster, tmp_path, first, second):
+    """The plain file has more blocks than a compressed one."""
+    job_path = write_job(tmp_path, create_job())
+    pyarrow.csv.write_csv(create_table(50_000), tmp_path / "rows.csv")
+    text = (tmp_path / "rows.csv").read_bytes()
+    for level, name in enumerate([first, second], 1):
+        path = tmp_path / "data" / name
+        path.parent.mkdir(exist_ok=True)
+        codec = {".gz": gzip, ".bz2": bz2}.get(path.suffix)
+        path.write_bytes(codec.compress(text, 4 * level) if codec else text)
+    message = cluster.read_refusal(job_path)
+    assert "have the same content" in message
+    assert second in message
+    policy = cluster.compute_policy(write_job(tmp_path, create_job(input={"reader_version": 5})))
+    assert json.loads(policy)["row_count"] == 100_000
+
+
+@pytest.mark.parametrize("difference", ["cell", "header", "partition"])
+def test_accepts_compressed_file_beside_similar_one(cluster, tmp_path, difference):
+    job_path = write_job(tmp_path, create_job())
+    table = create_table(note=np.zeros(1200, int))
+    for index, name in enumerate(["a.csv", "a.csv.gz"]):
+        path = tmp_path / "data" / f"region={index if difference == 'partition' else 0}" / name
+        path.parent.mkdir(exist_ok=True)
+        with pyarrow.output_stream(path) as stream:
+            pyarrow.csv.write_csv(table, stream)
+        if difference == "cell":
+            table = create_table(note=(np.arange(1200) == 7).astype(int))
+        if difference == "header":
+            table = create_table(text=np.zeros(1200, int))
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 2400
+
+
+@pytest.mark.parametrize(
+    ("name", "is_refused"),
+    [("disk/term=36/a.csv.gz", True), ("copy/a.csv.gz", True), ("copy/term=60/a.csv.gz", False)],
+)
+def test_compares_local_csv_file_with_compressed_files(tmp_path, name, is_refused):
+    for path in (tmp_path / "disk/term=36/a.csv", tmp_path / name):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with pyarrow.output_stream(path) as stream:
+            pyarrow.csv.write_csv(create_table(), stream)
+    paths = ["local://term=36"] + [str(tmp_path / name)] * name.startswith("copy")
+    job = create_job(input={"paths": paths, "expected_row_count": 2400})
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker("--data-directory", tmp_path / "disk")
+        response = worker.send_request("POST", "/v1/inventories", {"job": job})
+    assert b"have the same content" in response.body if is_refused else response.document["digest"]
 
 
 def test_accepts_same_bytes_in_two_partitions_and_in_files_without_rows(cluster, tmp_path):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/hash.h"
 #include "common/range_set.h"
 #include "input/cells/value_text.h"
 #include "input/csv/csv_header.h"
@@ -39,9 +40,14 @@ struct StructureEvidence {
 struct BlockScan {
   Range bytes;  // The valid records.
   uint64_t row_count = 0;
-  std::string error;  // Describes the record at bytes.end, if it is invalid.
+  uint64_t checksum_sum = 0;  // Of the rows.
+  std::string error;          // Describes the record at bytes.end, if it is invalid.
   StructureEvidence evidence;
 };
+
+uint64_t compute_record_checksum(ByteView record, uint64_t offset) {
+  return mix_bits(compute_checksum(record) + offset);
+}
 
 uint64_t select_block_stride(const CsvContent& content) {
   if (content.decoded) return kMaxCsvBlockStride;
@@ -102,11 +108,12 @@ class BlockScanner {
       const bool is_header = token == CsvToken::kRecord &&
                              reader_rules::kCsvRecordChecks.applies_to(dialect_.reader_version) &&
                              header_matcher_.is_header(tokenizer);
+      const ByteView record = window.substr(0, tokenizer.get_position()).substr(scan.bytes.end - window_offset);
       if (token == CsvToken::kRecord && !is_header && has_expected_fields(tokenizer)) {
         ++scan.row_count;
+        scan.checksum_sum += compute_record_checksum(record, scan.bytes.end);
         add_evidence(tokenizer, {scan.bytes.end, window_offset + tokenizer.get_position()}, scan.evidence);
       } else if (token != CsvToken::kBlankLine) {
-        const ByteView record = window.substr(0, tokenizer.get_position()).substr(scan.bytes.end - window_offset);
         scan.error = fmt::format("{} {}", quote_excerpt(record),
                                  is_header ? "is a second header; save each table as a file, remove that line, or set "
                                              "input.csv.concatenated to false if it is a row"
@@ -185,7 +192,7 @@ void check_no_merged_rows(const CsvContent& content, const StructureEvidence& ev
 
 }  // namespace
 
-CsvLayout index_csv(const CsvContent& whole_content, const CsvOptions& options, TaskRunner& task_runner) {
+CsvIndex index_csv(const CsvContent& whole_content, const CsvOptions& options, TaskRunner& task_runner) {
   whole_content.reader.keep_fetched_bytes();
   const CsvContent content = remove_footer(whole_content, options.footer_line_count);
   const CsvHeader header = detect_csv_header(content, options);
@@ -212,22 +219,25 @@ CsvLayout index_csv(const CsvContent& whole_content, const CsvOptions& options, 
   StructureEvidence evidence;
   uint64_t offset = data_offset;
   uint64_t row_count = 0;
+  uint64_t text_checksum = 0;
+  for (size_t index = 0; index < names.size(); ++index) text_checksum += compute_record_checksum(names[index], index);
   for (size_t index = 0; index < scans.size(); ++index) {
     const BlockScan scan =
         scans[index].bytes.begin == offset ? scans[index] : scanner.scan_block({offset, get_block_end(index)});
     offset = scan.bytes.end;
     row_count += scan.row_count;
+    text_checksum += scan.checksum_sum;
     if (!scan.error.empty())
       content.reader.throw_invalid(
           fmt::format("at row_index={}, byte_offset={}, the CSV row {}", row_count, offset, scan.error));
     if (!scan.bytes.empty()) layout.blocks.push_back({scan.bytes.size(), scan.row_count});
     evidence.add_later_evidence(scan.evidence);
   }
-  if (!reader_rules::kCsvRecordChecks.applies_to(options.reader_version)) return layout;
+  if (!reader_rules::kCsvRecordChecks.applies_to(options.reader_version)) return {std::move(layout), text_checksum};
   if (header.is_ambiguous && !evidence.has_last_field) throw_ambiguous_unnamed_field(content, layout);
   if (!options.has_explicit_escape) check_no_merged_rows(content, evidence, row_count);
   check_no_totals_row(content, layout, evidence.last_row);
-  return layout;
+  return {std::move(layout), text_checksum};
 }
 
 }  // namespace exactsplit

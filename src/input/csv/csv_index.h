@@ -7,9 +7,14 @@
 
 namespace exactsplit {
 
+struct CsvIndex {
+  CsvLayout layout;
+  uint64_t text_checksum = 0;  // Of the decoded header and rows, and their offsets. The blocks' bounds have no effect.
+};
+
 // Finds the header, and divides the rows into blocks in parallel. The result does not depend on the thread count.
 // Throws kRefused for the first row with a quoting error, another field count than the header's, or more than
 // kMaxCsvRecordBytes. From reader version 4, also for a further header, rows between stray quotes, and a totals row.
-CsvLayout index_csv(const CsvContent& content, const CsvOptions& options, TaskRunner& task_runner);
+CsvIndex index_csv(const CsvContent& content, const CsvOptions& options, TaskRunner& task_runner);
 
 }  // namespace exactsplit

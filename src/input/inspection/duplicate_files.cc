@@ -120,6 +120,31 @@ void check_no_shared_copies(const InputStorage& storage, const std::vector<Input
   });
 }
 
+// A compressed copy has another size and other bytes than its original.
+void check_no_equal_texts(const std::vector<InputFile>& files, uint32_t reader_version) {
+  std::vector<const InputFile*> text_files;
+  for (const InputFile& file : files) {
+    if (has_text_checksum(file, reader_version)) text_files.push_back(&file);
+  }
+  const auto get_key = [](const InputFile* file) { return std::pair(file->partial_checksum, file->row_count); };
+  std::ranges::stable_sort(text_files, {}, get_key);
+  if (std::ranges::adjacent_find(text_files, {}, get_key) == text_files.end()) return;
+  const PartitionParser parser(files, reader_version);
+  std::array<std::map<Partitions, const InputFile*>, 2> earlier_files;  // With this text: shared, and local://.
+  for (size_t index = 0; index < text_files.size(); ++index) {
+    const InputFile& file = *text_files[index];
+    if (index > 0 && get_key(text_files[index - 1]) != get_key(&file)) earlier_files = {};
+    const size_t scheme_index = is_local_uri(file.uri) ? 1 : 0;
+    const auto& [partitions, first_file] =
+        *earlier_files[scheme_index].emplace(parser.parse_partitions(file), &file).first;
+    // Replicas have one URI.
+    if (first_file->uri != file.uri) throw_duplicate(*first_file, file);
+    for (const auto& [other_partitions, other_file] : earlier_files[1 - scheme_index]) {
+      if (!have_different_value(partitions, other_partitions)) throw_duplicate(*other_file, file);
+    }
+  }
+}
+
 std::string create_key(const InputFile& file, const Partitions& partitions) {
   ByteWriter key;
   for (const uint64_t value : {file.size_bytes, file.row_count, file.partial_checksum}) key.write_fixed(value);
@@ -161,9 +186,14 @@ void remove_unique_candidates(std::vector<Candidate>& candidates) {
 
 }  // namespace
 
+bool has_text_checksum(const InputFile& file, uint32_t reader_version) {
+  return reader_rules::kDuplicateCsvTexts.applies_to(reader_version) && file.csv && file.row_count > 0;
+}
+
 void check_no_duplicates(const InputStorage& storage, const std::vector<InputFile>& files, uint32_t reader_version,
                          TaskRunner& task_runner) {
   if (!reader_rules::kDuplicateFiles.applies_to(reader_version)) return;
+  check_no_equal_texts(files, reader_version);
   const std::vector<const InputFile*> similar_files = list_similar_files(files);
   if (similar_files.empty() && std::ranges::none_of(files, is_local_uri, &InputFile::uri)) return;
   const PartitionParser parser(files, reader_version);

@@ -125,11 +125,13 @@ InputFile inspect_content(const InputStorage& storage, const FileReader& reader,
   const CsvContent content = open_csv_content(reader, csv_options.syntax.encoding);
   if (is_blank_content(content)) return file;
   const CsvOptions options = apply_pinned_csv_layout(content, csv_options);
-  file.csv = index_csv(content, options, task_runner);
+  CsvIndex index = index_csv(content, options, task_runner);
+  file.csv = std::move(index.layout);
   confirm_csv_header(storage, content, options, *file.csv);
   file.csv_ending = inspect_csv_ending(content, options);
   for (const CsvBlock& block : file.csv->blocks) file.row_count += block.row_count;
   if (file.row_count == 0) file.column_names = read_csv_names(content, *file.csv);
+  if (has_text_checksum(file, csv_options.reader_version)) file.partial_checksum = index.text_checksum;
   file.lacks_partition_columns =
       lacks_partition_columns(file, csv_options.reader_version, [&] { return read_csv_names(content, *file.csv); });
   return file;
@@ -200,7 +202,8 @@ InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options, co
     // Release 0.4.1 may store the version in its own inventory, and could not match the suffix.
     if (pins_copy && reader_rules::kHolderSuffix.applies_to(csv_options.reader_version))
       file.version += format_holder_suffix(storage);
-    file.partial_checksum = compute_sample_checksum(uri, status, storage);
+    if (!has_text_checksum(file, csv_options.reader_version))
+      file.partial_checksum = compute_sample_checksum(uri, status, storage);
     return file;
   } catch (const Error& error) {
     if (error.get_cause() != ErrorCause::kForbidden) check_read_permission(uri, storage);
