@@ -13,7 +13,7 @@ a block's lookup is paid for each.
 | Cut large files at row groups | Not built. An inventory has no row groups, and a planner cannot read the footers of `local://` files. Adjacent missing stripes are one read, so only a shard's bounds cost anything, as before. Multiples of 2^18 are bounds of row groups of 2^18 or 2^20 rows |
 | Fill each stripe with the next small files | Rejected on paper: one new file shifts all later stripes |
 | Split recursively at the file with the least hash of its URI | Chosen. 200,000 files of 20,000 rows give stripes of over 131,072 rows on average. In 100 random layouts, one changed file changed at most 6 |
-| Group before pruning | Not built. Instead a directory or partition with 32,768 rows shares no stripe, so a filter that prunes others finds its blocks |
+| Group before pruning | At first not built. Instead a directory or partition with 32,768 rows shares no stripe, so a filter that prunes others finds its blocks. [Smaller partitions](bugs/pruned-stripes.md) needed it after all |
 
 The price is granularity: a changed file of 3,000 rows makes its whole stripe be read, where 0.5.0 read only the file. Five
 tests of reuse had such files, and now have a stripe for each. A shard that cuts a stripe takes its rows from the stripe's

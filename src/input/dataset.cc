@@ -180,6 +180,7 @@ class Dataset::Implementation {
       }
     }
     shared_rules_digest_ = compute_shared_rules_digest();
+    if (!is_pruned.empty()) map_pruned_stripes(*inventory, is_pruned);
   }
 
  private:
@@ -261,9 +262,21 @@ class Dataset::Implementation {
     return compute_sha256(writer.take_bytes());
   }
 
-  [[nodiscard]] RowIdentity compute_identity(RowRange rows) {
-    RowIdentity identity{.row_count = rows.size()};
-    const std::vector<FileSlice> slices = split_rows(rows);
+  // Runs in the constructor, because the dataset does not keep the pruned files.
+  void map_pruned_stripes(const Inventory& inventory, const std::vector<bool>& is_pruned) {
+    PinnedFiles files(inventory, storage_);
+    stripes_.emplace(inventory.files, is_pruned, [&](Range file_indices) {
+      std::vector<FileSlice> slices;
+      for (size_t index = file_indices.begin; index < file_indices.end; ++index) {
+        if (const uint64_t row_count = inventory.files[index].row_count; row_count > 0)
+          slices.push_back({index, {0, row_count}});
+      }
+      return compute_identity(files, slices).digest;
+    });
+  }
+
+  [[nodiscard]] RowIdentity compute_identity(PinnedFiles& files, std::span<const FileSlice> slices) const {
+    RowIdentity identity;
     identity.segments.reserve(slices.size());
     ContentHasher hasher;
     hasher.append_bytes(kRowIdentityFormat);
@@ -272,12 +285,13 @@ class Dataset::Implementation {
     Bytes columns = schema_digest_;
     Bytes entry;
     for (const FileSlice& slice : slices) {
-      const InputFile& file = inventory_->files[slice.file_index];
+      const InputFile& file = files.get_inventory().files[slice.file_index];
+      identity.row_count += slice.rows.size();
       if (!inventory_->table && std::exchange(directory, get_directory(file.uri)) != get_directory(file.uri))
         columns = partition_values_.encode_texts(file.uri);
       identity.segments.push_back({.file_checksum = compute_file_checksum(file), .rows = slice.rows});
       entry.clear();
-      files_.append_identity(slice.file_index, entry_writer, entry);
+      files.append_identity(slice.file_index, entry_writer, entry);
       fmt::format_to(std::back_inserter(entry), FMT_COMPILE(",{},{},{}:"), slice.rows.begin, slice.rows.end,
                      columns.size());
       hasher.append_bytes(entry += columns);
@@ -481,7 +495,9 @@ Bytes Dataset::encode_column_rules(const std::string& column_name, bool has_cate
 }
 
 const StripeMap& Dataset::get_stripes() const {
-  std::call_once(implementation_->stripes_flag_, [this] { implementation_->stripes_.emplace(get_inventory().files); });
+  std::call_once(implementation_->stripes_flag_, [this] {
+    if (!implementation_->stripes_) implementation_->stripes_.emplace(get_inventory().files);
+  });
   return *implementation_->stripes_;
 }
 
@@ -528,7 +544,8 @@ std::shared_ptr<const RowIdentity> Dataset::identify_rows(RowRange rows) const {
   const std::lock_guard lock(implementation_->identity_mutex_);
   if (identities.size() >= kMaxIdentityCount) identities.clear();
   if (!identities.contains(rows))
-    identities.emplace(rows, std::make_shared<RowIdentity>(implementation_->compute_identity(rows)));
+    identities.emplace(rows, std::make_shared<RowIdentity>(implementation_->compute_identity(
+                                 implementation_->files_, implementation_->split_rows(rows))));
   return identities.at(rows);
 }
 

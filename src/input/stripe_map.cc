@@ -50,6 +50,17 @@ std::vector<Boundary> list_boundaries(std::span<const InputFile> files) {
 
 }  // namespace
 
+RangeSet UnprunedStripe::find_offsets(Range kept_indices) const {
+  RangeSet offsets;
+  Range indices;
+  for (const Range range : kept_offsets.get_ranges()) {
+    indices = {indices.end, indices.end + range.size()};
+    if (const Range part = indices.compute_intersection(kept_indices); !part.empty())
+      offsets.insert(Range{range.begin + (part.begin - indices.begin), range.begin + (part.end - indices.begin)});
+  }
+  return offsets;
+}
+
 // Splitting the rows recursively at the least rank uses a boundary if the nearest lesser ones are too far apart.
 StripeMap::StripeMap(std::span<const InputFile> files) {
   const std::vector<Boundary> boundaries = list_boundaries(files);
@@ -64,6 +75,35 @@ StripeMap::StripeMap(std::span<const InputFile> files) {
     if (boundary.rank == kRequiredRank) group_bounds_.push_back(boundary.row);
   }
   std::ranges::sort(group_bounds_);
+}
+
+// A group with several files is one stripe, and any other is kept or pruned as a whole.
+StripeMap::StripeMap(std::span<const InputFile> files, const std::vector<bool>& is_pruned,
+                     const std::function<std::string(Range)>& identify_files)
+    : group_bounds_{0} {
+  const std::vector<uint64_t> bounds = StripeMap(files).group_bounds_;
+  Range file_indices;
+  for (size_t index = 1; index < bounds.size(); ++index) {
+    UnprunedStripe group;
+    for (file_indices.begin = file_indices.end; group.row_count < bounds[index] - bounds[index - 1];
+         ++file_indices.end) {
+      const Range offsets{group.row_count, group.row_count + files[file_indices.end].row_count};
+      if (!is_pruned[file_indices.end] && !offsets.empty()) group.kept_offsets.insert(offsets);
+      group.row_count = offsets.end;
+    }
+    const uint64_t first_row = group_bounds_.back();
+    const uint64_t kept_row_count = group.kept_offsets.size();
+    if (kept_row_count == 0) continue;
+    group_bounds_.push_back(first_row + kept_row_count);
+    if (kept_row_count == group.row_count) continue;
+    group.digest = identify_files(file_indices);
+    unpruned_stripes_.emplace(first_row, std::move(group));
+  }
+}
+
+const UnprunedStripe* StripeMap::find_unpruned_stripe(RowRange stripe) const {
+  const auto entry = unpruned_stripes_.find(stripe.begin);
+  return entry == unpruned_stripes_.end() ? nullptr : &entry->second;
 }
 
 RowRange StripeMap::find_stripe(uint64_t row) const {

@@ -37,9 +37,11 @@ SharedBuffer extract_block(const BinSource& source, const ShardPieces& shard, si
         writer.finish_block(blocks.describe_block(nullptr, RangeSet({0, piece.rows.size()}))));
   BinOutput{.consume = [&](std::span<const uint16_t> bins) { writer.append_bins(bins); }}.pass_block(found, 0,
                                                                                                      piece.rows.size());
+  // A block with pruned rows has no unverified ones.
+  const uint64_t first_row = found.rows.numbered_rows.begin;
   return std::make_shared<Buffer>(writer.finish_block(blocks.describe_block(
       source.get_orders().list_orders(shard)[index].get(),
-      select_offsets(unverified_rows, {piece.rows.begin - found.rows.begin, piece.rows.end - found.rows.begin}))));
+      select_offsets(unverified_rows, {piece.rows.begin - first_row, piece.rows.end - first_row}))));
 }
 
 }  // namespace

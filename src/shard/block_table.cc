@@ -27,12 +27,17 @@ bool has_accepted_rules(const Block& block, uint64_t rules_checksum) {
   return checksum == rules_checksum || checksum == (rules_checksum | kPreparationBit);
 }
 
-SharedBuffer find_resident_block(const BlockColumn& column, RowRange rows, bool is_complete) {
-  return column.resident_blocks && is_complete ? column.resident_blocks->find_block(rows) : nullptr;
+// Resident blocks are found by their numbered rows.
+bool may_be_resident(const BlockColumn& column, BlockRows rows, bool is_complete) {
+  return column.resident_blocks && is_complete && rows.unpruned_stripe == nullptr;
 }
 
-void set_resident_block(const BlockColumn& column, RowRange rows, bool is_complete, const SharedBuffer& content) {
-  if (column.resident_blocks && is_complete) column.resident_blocks->set_block(rows, content);
+SharedBuffer find_resident_block(const BlockColumn& column, BlockRows rows, bool is_complete) {
+  return may_be_resident(column, rows, is_complete) ? column.resident_blocks->find_block(rows.numbered_rows) : nullptr;
+}
+
+void set_resident_block(const BlockColumn& column, BlockRows rows, bool is_complete, const SharedBuffer& content) {
+  if (may_be_resident(column, rows, is_complete)) column.resident_blocks->set_block(rows.numbered_rows, content);
 }
 
 }  // namespace
@@ -64,10 +69,10 @@ BlockColumn describe_block_column(const Job& job, const Dataset& dataset, const 
   return {&column, std::move(digest), dataset.get_column_group(column.name), static_cast<uint16_t>(checksum)};
 }
 
-BlockKey BlockTable::get_key(const Piece& piece, RowRange rows, const BlockColumn& column, bool is_complete) const {
+BlockKey BlockTable::get_key(const Piece& piece, BlockRows rows, const BlockColumn& column, bool is_complete) const {
   // A task builds several keys for each block, and formatting them would take a tenth of its time.
   constexpr size_t kDigestSize = 32;
-  BlockKey key{piece.stripe_digest, {}, column.group};
+  BlockKey key{piece.get_stripe_digest(rows), {}, column.group};
   key.coverage = piece.describe_coverage(rows, column.tag);
   key.column.reserve(3 * kDigestSize);
   key.column.append(is_complete ? "bins/" : "part/").append(column.digest, 0, kDigestSize).append("/");
@@ -99,12 +104,17 @@ void BlockTable::erase_content(const BlockKey& key) const {
   context_.blocks->erase_block(key);
 }
 
-std::optional<RowRange> BlockTable::find_block_rows(const Piece& piece, const BlockColumn& column,
-                                                    bool is_complete) const {
+// A preparation stores, counts and uploads the blocks of its own rows.
+bool BlockTable::may_use_block(BlockRows rows, bool is_complete) const {
+  if (rows.unpruned_stripe != nullptr) return is_complete && !is_preparation(context_);
+  return is_complete || !context_.job->settings.filter.empty();
+}
+
+std::optional<BlockRows> BlockTable::find_block_rows(const Piece& piece, const BlockColumn& column,
+                                                     bool is_complete) const {
   if (find_resident_block(column, piece.rows, is_complete)) return piece.rows;
-  if (!is_complete && context_.job->settings.filter.empty()) return std::nullopt;
-  for (const RowRange rows : piece.block_rows) {
-    if (contains_content(get_key(piece, rows, column, is_complete)) &&
+  for (const BlockRows rows : piece.block_rows) {
+    if (may_use_block(rows, is_complete) && contains_content(get_key(piece, rows, column, is_complete)) &&
         (rows == piece.rows || !orders_.is_sorted(piece) || orders_.contains_order(piece, rows))) {
       return rows;
     }
@@ -112,7 +122,7 @@ std::optional<RowRange> BlockTable::find_block_rows(const Piece& piece, const Bl
   return std::nullopt;
 }
 
-std::optional<PieceBlock> BlockTable::load_block(const Piece& piece, RowRange rows, const BlockColumn& column,
+std::optional<PieceBlock> BlockTable::load_block(const Piece& piece, BlockRows rows, const BlockColumn& column,
                                                  bool is_complete, BlockMemory memory) const {
   SharedBuffer content = find_resident_block(column, rows, is_complete);
   if (content) {
@@ -122,8 +132,8 @@ std::optional<PieceBlock> BlockTable::load_block(const Piece& piece, RowRange ro
     if (!content) return std::nullopt;
     set_resident_block(column, rows, is_complete, content);
   }
-  const Range block_rows{piece.rows.begin - rows.begin, piece.rows.end - rows.begin};
-  PieceBlock found{Block(std::move(content), rows.size(), column.column->get_bin_count()), rows, RangeSet(block_rows)};
+  PieceBlock found{Block(std::move(content), rows.get_row_count(), column.column->get_bin_count()), rows,
+                   piece.find_offsets(rows)};
   if (!found.block.get_bins()) return found;
   const uint64_t digest = found.block.get_description().order_digest;
   uint64_t expected_digest = 0;
@@ -133,7 +143,7 @@ std::optional<PieceBlock> BlockTable::load_block(const Piece& piece, RowRange ro
     const RowOrderPointer order = orders_.find_order(piece, rows);
     if (!order) return std::nullopt;
     expected_digest = order->get_digest();
-    found.positions = order->find_positions(block_rows);
+    found.positions = piece.find_positions(rows, *order);
   }
   if (digest == expected_digest) return found;
   set_resident_block(column, rows, is_complete, nullptr);
@@ -147,8 +157,8 @@ bool BlockTable::has_counted_bins(RowRange shard, const Piece& piece, const Piec
   if (is_preparation(context_)) return false;
   const std::shared_ptr<const RowClasses> classes = get_row_classes(context_, shard);
   return std::ranges::all_of(description.unverified_rows.get_ranges(), [&](Range offsets) {
-    const RowRange rows =
-        piece.rows.compute_intersection({found.rows.begin + offsets.begin, found.rows.begin + offsets.end});
+    const RowRange rows = piece.rows.compute_intersection(
+        {found.rows.numbered_rows.begin + offsets.begin, found.rows.numbered_rows.begin + offsets.end});
     return rows.empty() || std::ranges::all_of(std::span(*classes).subspan(rows.begin - shard.begin, rows.size()),
                                                [](uint8_t row_class) { return row_class == kFilteredRowClass; });
   });
@@ -156,7 +166,7 @@ bool BlockTable::has_counted_bins(RowRange shard, const Piece& piece, const Piec
 
 bool BlockTable::contains_block(const Piece& piece, const BlockColumn& column) const {
   if (find_block_rows(piece, column, /*is_complete=*/true)) return true;
-  const std::optional<RowRange> rows = find_block_rows(piece, column, /*is_complete=*/false);
+  const std::optional<BlockRows> rows = find_block_rows(piece, column, /*is_complete=*/false);
   const std::optional<PieceBlock> found = rows ? load_block(piece, *rows, column, /*is_complete=*/false) : std::nullopt;
   if (!found) return false;
   if (has_accepted_rules(found->block, rules_checksum_)) return true;
@@ -172,8 +182,8 @@ bool BlockTable::may_find_block(const Piece& piece, const BlockColumn& column) c
 std::optional<PieceBlock> BlockTable::find_block(RowRange shard, const Piece& piece, const BlockColumn& column,
                                                  BlockMemory memory) const {
   for (const bool is_complete : {true, false}) {
-    for (const RowRange rows : piece.block_rows) {
-      if (!is_complete && context_.job->settings.filter.empty()) break;
+    for (const BlockRows rows : piece.block_rows) {
+      if (!may_use_block(rows, is_complete)) continue;
       std::optional<PieceBlock> found = load_block(piece, rows, column, is_complete, memory);
       if (found && (is_complete || has_counted_bins(shard, piece, *found))) return found;
     }
@@ -184,7 +194,7 @@ std::optional<PieceBlock> BlockTable::find_block(RowRange shard, const Piece& pi
 bool BlockTable::needs_disk(const Piece& piece, const BlockColumn& column) const {
   if (find_resident_block(column, piece.rows, /*is_complete=*/true)) return false;
   for (const bool is_complete : {true, false}) {
-    if (const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete))
+    if (const std::optional<BlockRows> rows = find_block_rows(piece, column, is_complete))
       return !context_.blocks->is_block_in_memory(get_key(piece, *rows, column, is_complete));
   }
   return context_.blocks->would_spill_block(get_bin_column_size(piece.rows.size(), column.column->get_bin_count()));
@@ -196,7 +206,7 @@ void BlockTable::prefetch_block(const Piece& piece, const BlockColumn& column) c
     return;
   }
   for (const bool is_complete : {true, false}) {
-    const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete);
+    const std::optional<BlockRows> rows = find_block_rows(piece, column, is_complete);
     if (!rows) continue;
     // Nobody would take the prefetch of a pinned block, and it would delay those that follow.
     if (const BlockKey key = get_key(piece, *rows, column, is_complete); !find_import(key))
@@ -242,7 +252,7 @@ SharedBuffer BlockTable::import_block(const Piece& piece, const BlockColumn& col
 
 SharedBuffer BlockTable::pin_block(const Piece& piece, const BlockColumn& column) const {
   for (const bool is_complete : {true, false}) {
-    const std::optional<RowRange> rows = find_block_rows(piece, column, is_complete);
+    const std::optional<BlockRows> rows = find_block_rows(piece, column, is_complete);
     const std::optional<PieceBlock> found = rows ? load_block(piece, *rows, column, is_complete) : std::nullopt;
     // The pin of a block that lacks this job's rows would hide the import that replaces it.
     if (found && (is_complete || has_accepted_rules(found->block, rules_checksum_)))

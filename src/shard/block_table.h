@@ -28,7 +28,7 @@ BlockColumn describe_block_column(const Job& job, const Dataset& dataset, const 
 // A block, and where it has the rows of a piece.
 struct PieceBlock {
   Block block;
-  RowRange rows;       // Of the whole block.
+  BlockRows rows;      // Of the whole block.
   RangeSet positions;  // Among its bins.
 };
 
@@ -77,16 +77,18 @@ class BlockTable {
   [[nodiscard]] bool record_search(const Piece& piece) const;
 
  private:
-  [[nodiscard]] BlockKey get_key(const Piece& piece, RowRange rows, const BlockColumn& column, bool is_complete) const;
+  [[nodiscard]] BlockKey get_key(const Piece& piece, BlockRows rows, const BlockColumn& column, bool is_complete) const;
   [[nodiscard]] SharedBuffer find_import(const BlockKey& key) const;
   [[nodiscard]] SharedBuffer add_pin(const BlockKey& key, const SharedBuffer& content) const;
   [[nodiscard]] bool contains_content(const BlockKey& key) const;
   [[nodiscard]] SharedBuffer find_content(const BlockKey& key, BlockMemory memory) const;
   void erase_content(const BlockKey& key) const;
+  // Returns whether the job looks for blocks of this kind.
+  [[nodiscard]] bool may_use_block(BlockRows rows, bool is_complete) const;
   // Returns the first of the piece's block_rows that has a block and, if it needs one, an order.
-  [[nodiscard]] std::optional<RowRange> find_block_rows(const Piece& piece, const BlockColumn& column,
-                                                        bool is_complete) const;
-  [[nodiscard]] std::optional<PieceBlock> load_block(const Piece& piece, RowRange rows, const BlockColumn& column,
+  [[nodiscard]] std::optional<BlockRows> find_block_rows(const Piece& piece, const BlockColumn& column,
+                                                         bool is_complete) const;
+  [[nodiscard]] std::optional<PieceBlock> load_block(const Piece& piece, BlockRows rows, const BlockColumn& column,
                                                      bool is_complete, BlockMemory memory = BlockMemory::kKeep) const;
   [[nodiscard]] bool has_counted_bins(RowRange shard, const Piece& piece, const PieceBlock& found) const;
 

@@ -55,29 +55,29 @@ PieceOrders::PieceOrders(const JobContext& context) : context_(context) {
 }
 
 bool PieceOrders::is_sorted(const Piece& piece) const {
-  return !rules_digest_.empty() && piece.stripe.size() >= kMinSortedStripeRows;
+  return !rules_digest_.empty() && piece.block_rows.back().get_row_count() >= kMinSortedStripeRows;
 }
 
-BlockKey PieceOrders::get_block_key(const Piece& piece, RowRange rows) const {
-  BlockKey key{piece.stripe_digest, "order/" + rules_digest_.substr(0, 32) + piece.format_rows(rows)};
+BlockKey PieceOrders::get_block_key(const Piece& piece, BlockRows rows) const {
+  BlockKey key{piece.get_stripe_digest(rows), "order/" + rules_digest_.substr(0, 32) + piece.format_rows(rows)};
   key.coverage = piece.describe_coverage(rows);
   return key;
 }
 
-CacheKey PieceOrders::get_cache_key(const Piece& piece, RowRange rows) const {
-  return {get_block_key(piece, rows).column + "/" + piece.stripe_digest};
+CacheKey PieceOrders::get_cache_key(const Piece& piece, BlockRows rows) const {
+  return {get_block_key(piece, rows).column + "/" + piece.get_stripe_digest(rows)};
 }
 
-bool PieceOrders::contains_order(const Piece& piece, RowRange rows) const {
+bool PieceOrders::contains_order(const Piece& piece, BlockRows rows) const {
   return context_.blocks->contains_block(get_block_key(piece, rows)) ||
          context_.cache->contains_entry(get_cache_key(piece, rows));
 }
 
-RowOrderPointer PieceOrders::find_order(const Piece& piece, RowRange rows) const {
+RowOrderPointer PieceOrders::find_order(const Piece& piece, BlockRows rows) const {
   const CacheKey key = get_cache_key(piece, rows);
   if (RowOrderPointer order = context_.cache->find_object<const RowOrder>(key)) return order;
   const SharedBuffer keys = context_.blocks->find_block(get_block_key(piece, rows), BlockMemory::kBypass);
-  if (!keys || keys->size() != rows.size()) return nullptr;
+  if (!keys || keys->size() != rows.get_row_count()) return nullptr;
   return context_.cache->find_or_create_object<const RowOrder>(key,
                                                                [&] { return create_order(keys->get_span<uint8_t>()); });
 }
@@ -92,11 +92,15 @@ void PieceOrders::store_order(const Piece& piece, const RowOrder& order) const {
 
 // Validation refuses the invalid cells of counted rows. Here all are missing, so that the filter has no effect.
 std::vector<uint8_t> PieceOrders::read_keys(const Piece& piece) const {
-  for (const RowRange rows : std::span(piece.block_rows).subspan(1)) {
+  for (const BlockRows rows : std::span(piece.block_rows).subspan(1)) {
     const RowOrderPointer order = find_order(piece, rows);
     if (!order) continue;
-    const std::span<const uint8_t> keys = order->get_keys();
-    return {keys.begin() + (piece.rows.begin - rows.begin), keys.begin() + (piece.rows.end - rows.begin)};
+    const RangeSet offsets = piece.find_offsets(rows);
+    std::vector<uint8_t> keys;
+    keys.reserve(piece.rows.size());
+    for (const Range range : offsets.get_ranges())
+      keys.insert(keys.end(), order->get_keys().begin() + range.begin, order->get_keys().begin() + range.end);
+    return keys;
   }
   std::vector<uint8_t> keys(piece.rows.size());
   const auto hash_batch = [&](uint64_t offset, const TextColumn& batch) {
@@ -126,7 +130,7 @@ ColumnReads PieceOrders::list_reads(const ShardPieces& shard) const {
   ColumnReads reads;
   for (const Piece& piece : shard.pieces) {
     if (is_sorted(piece) && has_counted_rows(context_, shard.shard, piece) &&
-        std::ranges::none_of(piece.block_rows, [&](RowRange rows) { return contains_order(piece, rows); })) {
+        std::ranges::none_of(piece.block_rows, [&](BlockRows rows) { return contains_order(piece, rows); })) {
       reads.push_back({context_.job->settings.treatment.column.value(), piece.rows});
     }
   }

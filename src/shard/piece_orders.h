@@ -50,8 +50,8 @@ class PieceOrders {
   void erase_sort_plans() const;
 
   // These take one of the block_rows of a sorted piece, and read no input. find_order returns null if it is unknown.
-  [[nodiscard]] RowOrderPointer find_order(const Piece& piece, RowRange rows) const;
-  [[nodiscard]] bool contains_order(const Piece& piece, RowRange rows) const;
+  [[nodiscard]] RowOrderPointer find_order(const Piece& piece, BlockRows rows) const;
+  [[nodiscard]] bool contains_order(const Piece& piece, BlockRows rows) const;
 
   // Keeps `order` beside the blocks of the piece's rows.
   void store_order(const Piece& piece, const RowOrder& order) const;
@@ -65,8 +65,8 @@ class PieceOrders {
 
   [[nodiscard]] ShardOrders& get_latest_orders() const;
   [[nodiscard]] std::vector<RowOrderPointer> load_orders(const ShardPieces& shard) const;
-  [[nodiscard]] BlockKey get_block_key(const Piece& piece, RowRange rows) const;
-  [[nodiscard]] CacheKey get_cache_key(const Piece& piece, RowRange rows) const;
+  [[nodiscard]] BlockKey get_block_key(const Piece& piece, BlockRows rows) const;
+  [[nodiscard]] CacheKey get_cache_key(const Piece& piece, BlockRows rows) const;
   [[nodiscard]] std::vector<uint8_t> read_keys(const Piece& piece) const;
   [[nodiscard]] RowOrderPointer get_order(RowRange shard, const Piece& piece) const;
   [[nodiscard]] ColumnReads list_reads(const ShardPieces& shard) const;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <mutex>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,8 +15,23 @@
 
 namespace exactsplit {
 
+class RowOrder;
+struct UnprunedStripe;
+
 // Returns whether the job exists to store blocks. These serve any filter, so it also reads the filtered rows.
 bool is_preparation(const JobContext& context);
+
+// The rows of a block: some of one stripe, or all of its UnprunedStripe.
+struct BlockRows {
+  BlockRows(RowRange kept_rows, const UnprunedStripe* stripe = nullptr)
+      : numbered_rows(kept_rows), unpruned_stripe(stripe) {}
+
+  [[nodiscard]] uint64_t get_row_count() const;
+  bool operator==(const BlockRows&) const = default;
+
+  RowRange numbered_rows;
+  const UnprunedStripe* unpruned_stripe;  // Null if the block has no other rows.
+};
 
 // The rows that one input range of a shard has in one stripe: the unit of counting order and of a block.
 struct Piece {
@@ -24,16 +40,24 @@ struct Piece {
   RowRange stripe;
   std::string stripe_digest;
   // The rows of the blocks that could supply `rows`: those themselves, and then any larger ones.
-  std::vector<RowRange> block_rows;
+  std::vector<BlockRows> block_rows;
 
   // Facts that are found once. 0 stands for an unknown one.
   mutable std::atomic<uint64_t> order_digest = 0;
   mutable std::atomic<int8_t> has_counted_rows = 0;  // 1 or -1.
   mutable std::atomic<int8_t> was_searched = 0;      // 1 or -1.
+  mutable std::once_flag unpruned_positions_flag;
+  mutable RangeSet unpruned_positions;  // Of `rows` in the order of their UnprunedStripe.
 
-  // Returns a text that names `rows` among those of the stripe. It is empty for all.
-  [[nodiscard]] std::string format_rows(RowRange part) const;
-  [[nodiscard]] BlockCoverage describe_coverage(RowRange part, uint16_t column_tag = 0) const;
+  // These take one of block_rows. The first three return the parts of its key.
+  [[nodiscard]] const std::string& get_stripe_digest(BlockRows part) const;
+  // Returns a text that names `part` among the rows of that stripe. It is empty for all.
+  [[nodiscard]] std::string format_rows(BlockRows part) const;
+  [[nodiscard]] BlockCoverage describe_coverage(BlockRows part, uint16_t column_tag = 0) const;
+  // Returns the offsets of `rows` in `part`.
+  [[nodiscard]] RangeSet find_offsets(BlockRows part) const;
+  // Returns their positions in `order`, which is that of `part`.
+  [[nodiscard]] RangeSet find_positions(BlockRows part, const RowOrder& order) const;
 };
 
 // A shard's pieces, in row order. Thread-safe.

@@ -66,11 +66,16 @@ def create_rows(row_count, random):
 
 
 def write_input(directory, layout, random):
-    """Returns the row count. The layout "sorted" has a stripe that is large enough to be sorted by treatment."""
+    """Returns the row count. The layout "sorted" has a stripe that is large enough to be sorted by treatment.
+
+    In the layout "shared", all days form one such stripe, so filters prune parts of it.
+    """
     log = delta_logs.DeltaLog(directory) if layout == "delta" else None
     row_count = 0
     for day, rate in enumerate(["1.10", "1.25", "1.25", "1.10"]):
-        table = create_rows(70_000 if layout == "sorted" and day == 0 else 1500, random)
+        table = create_rows(
+            70_000 if layout == "sorted" and day == 0 else 16_500 if layout == "shared" else 1500, random
+        )
         row_count += table.num_rows
         path = directory / f"day={day}/rate={rate}/rows.{'csv' if layout == 'csv' else 'parquet'}"
         if log:
@@ -158,6 +163,7 @@ VARIATIONS = {
         [replace_filter(RISK_CONDITION | {"op": "<="}, DAY_CONDITION, TRAINING_CONDITION)],
         [replace_filter(RISK_CONDITION | {"value": 95}, DAY_CONDITION, TRAINING_CONDITION)],
         [replace_filter(RISK_CONDITION, DAY_CONDITION | {"value": 2}, TRAINING_CONDITION)],
+        [replace_filter(RISK_CONDITION, DAY_CONDITION | {"op": "in", "value": [0, 3]})],
         [replace_filter(*FILTER, {"column": "z", "op": "<", "value": 3})],
         [replace_filter(*FILTER, {"column": "code", "op": "in", "value": ["2", "7"]})],
         [replace_filter(*FILTER, {"column": "region", "op": "!=", "value": "north"})],

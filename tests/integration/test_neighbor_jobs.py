@@ -21,7 +21,7 @@ from support.program import REPOSITORY
 WORKER_COUNT = 3
 PAIR_COUNT = 40
 SINGLES = [patches for variations in VARIATIONS.values() for patches in variations]
-CASES = [("parquet", True), ("parquet", False), ("csv", True), ("delta", False), ("sorted", True)]
+CASES = [("parquet", True), ("parquet", False), ("csv", True), ("delta", False), ("sorted", True), ("shared", True)]
 # `verify` copies these from a bundle. They change only the inventory, whose entries identify the rows.
 REPLAY_KEYS = {"input.csv.pinned_layouts", "input.name_mapping"}
 

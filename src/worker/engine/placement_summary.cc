@@ -43,6 +43,17 @@ ColumnTagSet decode_column_tags(ByteView encoded) {
   return tags;
 }
 
+// Returns the groups whose blocks have all rows of `stripe`, which may be null.
+ColumnGroupSet find_unpruned_groups(const BlockStore& blocks, const UnprunedStripe* stripe, const wire::JobSummary& job,
+                                    const ColumnTagSet& tags) {
+  if (stripe == nullptr || job.moves_blocks()) return {};
+  if (!needs_complete_blocks(job)) return blocks.get_column_groups(stripe->digest, job.column_groups());
+  for (const auto& [offsets, groups] : blocks.list_complete_groups(stripe->digest, job.column_groups(), tags)) {
+    if (offsets.size() == stripe->row_count) return groups;
+  }
+  return {};
+}
+
 }  // namespace
 
 Bytes encode_column_tags(const Job& job, const Dataset& dataset, const Manifest& manifest) {
@@ -102,8 +113,12 @@ void announce_held_stripes(const Plan& plan, Slot slot, const Dataset& dataset, 
   const StripeMap& stripes = dataset.get_stripes();
   const RangeSet rows = plan.list_row_group_rows(slot);
   for (const RowRange range : rows.get_ranges()) {
-    for (const RowRange piece : stripes.split_rows(range))
-      blocks.announce_stripe(dataset.identify_rows(stripes.find_stripe(piece.begin))->digest);
+    for (const RowRange piece : stripes.split_rows(range)) {
+      const RowRange stripe = stripes.find_stripe(piece.begin);
+      blocks.announce_stripe(dataset.identify_rows(stripe)->digest);
+      if (const UnprunedStripe* unpruned = stripes.find_unpruned_stripe(stripe))
+        blocks.announce_stripe(unpruned->digest);
+    }
   }
 }
 
@@ -117,18 +132,20 @@ std::vector<StoredStripe> list_stored_stripes(const BlockStore& blocks, const Da
     for (const RowRange piece : stripes.split_rows(range)) {
       const RowRange stripe = stripes.find_stripe(piece.begin);
       const std::string digest = dataset.identify_rows(stripe)->digest;
+      const ColumnGroupSet unpruned_groups =
+          find_unpruned_groups(blocks, stripes.find_unpruned_stripe(stripe), job, tags);
       if (!needs_complete_blocks(job)) {
-        stored.push_back({piece, blocks.get_column_groups(digest, job.column_groups())});
+        stored.push_back({piece, blocks.get_column_groups(digest, job.column_groups()) | unpruned_groups});
         continue;
       }
       RangeSet missing_rows(piece);
       for (const auto& [offsets, groups] : blocks.list_complete_groups(digest, job.column_groups(), tags)) {
         const RowRange part = piece.compute_intersection({stripe.begin + offsets.begin, stripe.begin + offsets.end});
         if (part.empty()) continue;
-        stored.push_back({part, groups});
+        stored.push_back({part, groups | unpruned_groups});
         missing_rows = missing_rows.compute_difference(RangeSet(part));
       }
-      for (const RowRange part : missing_rows.get_ranges()) stored.push_back({part, {}});
+      for (const RowRange part : missing_rows.get_ranges()) stored.push_back({part, unpruned_groups});
     }
   }
   return stored;

@@ -80,5 +80,43 @@ TEST(StripeMapTest, KeepsStripesOfPartitionWhenOthersArePruned) {
   EXPECT_EQ(count_new_stripes(describe_stripes(files), describe_stripes(kept_files)), 0);
 }
 
+TEST(StripeMapTest, MapsKeptRowsToStripesOfAllFiles) {
+  for (int seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    std::vector<InputFile> files;
+    std::vector<bool> is_pruned;
+    std::vector<uint64_t> first_rows = {0};
+    for (int index = 0; index < 200; ++index) {
+      const uint64_t row_count = index % 7 == 0 ? 0 : random() % (index % 50 ? 30'000 : 900'000);
+      files.push_back(create_file(fmt::format("/{}/day={:03}/a", seed, index), row_count));
+      is_pruned.push_back(random() % 5 <= static_cast<uint64_t>(seed % 4));
+      first_rows.push_back(first_rows.back() + row_count);
+    }
+    const auto describe_rows = [](RowRange rows) { return RangeSet(rows).to_string(); };
+    const StripeMap all_stripes(files);
+    const StripeMap stripes(files, is_pruned, [&](Range indices) {
+      return describe_rows({first_rows[indices.begin], first_rows[indices.end]});
+    });
+    uint64_t row = 0;
+    for (size_t index = 0; index < files.size(); ++index) {
+      if (is_pruned[index]) continue;
+      for (const RowRange rows : all_stripes.split_rows({first_rows[index], first_rows[index + 1]})) {
+        const RowRange whole_stripe = all_stripes.find_stripe(rows.begin);
+        const RowRange stripe = stripes.find_stripe(row);
+        RangeSet offsets({row - stripe.begin, row - stripe.begin + rows.size()});
+        const UnprunedStripe* unpruned = stripes.find_unpruned_stripe(stripe);
+        if (unpruned != nullptr) {
+          EXPECT_EQ(unpruned->digest, describe_rows(whole_stripe)) << seed;
+          offsets = unpruned->find_offsets(offsets.get_ranges().front());
+        }
+        EXPECT_EQ(unpruned != nullptr ? unpruned->row_count : stripe.size(), whole_stripe.size()) << seed;
+        EXPECT_EQ(offsets, RangeSet({rows.begin - whole_stripe.begin, rows.end - whole_stripe.begin})) << seed;
+        row += rows.size();
+      }
+    }
+    EXPECT_EQ(stripes.get_group_bounds().back(), row) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace exactsplit
