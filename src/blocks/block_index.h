@@ -64,6 +64,7 @@ class SurplusBlocks {
 struct BlockUsage {
   // A preparation may evict unused segments of its own stripes, such as those with earlier edges.
   bool is_preparation = false;
+  bool can_rebuild_blocks = false;  // It is a search, and the worker can read the input of all of its blocks.
   boost::unordered_flat_set<uint64_t> stripes;
   boost::unordered_flat_set<SegmentPointer> segments;
   SurplusBlocks surplus;

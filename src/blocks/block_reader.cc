@@ -12,7 +12,6 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::chrono::seconds kReadTimeout{10};
 // A younger prefetch is probably about to be used, so replacing it would read its block twice.
 constexpr std::chrono::seconds kPrefetchLifetime{2};
 constexpr int64_t kAdviceCountPerMiss = 512;
@@ -62,11 +61,16 @@ struct BlockReader::ReadBatch {
 };
 
 void BlockReader::start_batch(const std::shared_ptr<ReadBatch>& batch) {
-  if (!threads_.try_submit_task([batch] { batch->run_reads(); })) batch->run_reads();
+  const auto run_reads = [this, batch, start_time = Clock::now()] {
+    batch->run_reads();
+    const std::lock_guard lock(mutex_);
+    timeout_.record_latency(Clock::now() - start_time);
+  };
+  if (!threads_.try_submit_task(run_reads)) run_reads();
 }
 
-BlockRead BlockReader::read_block(const BlockLocation& location, IoMode mode, JobCache& cache) {
-  if (is_stalled()) return {BlockRead::Status::kLate};
+BlockRead BlockReader::read_block(const BlockLocation& location, IoMode mode, JobCache& cache, bool can_rebuild) {
+  if (is_stalled(can_rebuild ? Clock::duration::zero() : ReadTimeout::kMaxTimeout)) return {BlockRead::Status::kLate};
   Result result;
   std::unique_lock lock(mutex_);
   if (const auto found = prefetches_by_checksum_.find(location.entry.checksum); found != prefetches_by_checksum_.end())
@@ -91,11 +95,16 @@ BlockRead BlockReader::read_block(const BlockLocation& location, IoMode mode, Jo
   if (result.wait_for(Clock::duration::zero()) == std::future_status::ready) return result.get();
   const bool stays_in_memory = cache.can_keep_in_memory(location.entry.size, /*evicts_running_jobs=*/false);
   const InputWaitScope wait_scope;
-  const Stopwatch stopwatch;
-  const bool is_ready = result.wait_for(kReadTimeout) == std::future_status::ready;
-  if (!stays_in_memory) block_read_totals.wait_seconds += stopwatch.get_seconds();
+  lock.lock();
+  const Clock::duration timeout = can_rebuild ? timeout_.compute_timeout() : ReadTimeout::kMaxTimeout;
+  lock.unlock();
+  const Clock::time_point start_time = Clock::now();
+  const bool is_ready = result.wait_until(start_time + timeout) == std::future_status::ready;
+  if (!stays_in_memory)
+    block_read_totals.wait_seconds += std::chrono::duration<double>(Clock::now() - start_time).count();
   if (is_ready) return result.get();
   lock.lock();
+  stall_start_time_ = start_time;
   stalled_read_ = std::move(result);
   return {BlockRead::Status::kLate};
 }
@@ -133,7 +142,7 @@ double BlockReader::measure_read_rate() {
 }
 
 void BlockReader::prefetch_block(const BlockLocation& location, IoMode mode, const JobCache& cache) {
-  if (is_stalled()) return;
+  if (is_stalled(Clock::duration::zero())) return;
   if (mode == IoMode::kBuffered) {
     if (--advice_count_ < 0) return;
     std::ignore = threads_.try_submit_task([location] { advise_block_read(location.segment->path, location.entry); });
@@ -194,11 +203,11 @@ void BlockReader::cancel_prefetches(const JobCache& cache) {
   }
 }
 
-bool BlockReader::is_stalled() {
+bool BlockReader::is_stalled(Clock::duration min_duration) {
   const std::lock_guard lock(mutex_);
   if (stalled_read_.valid() && stalled_read_.wait_for(Clock::duration::zero()) == std::future_status::ready)
     stalled_read_ = {};
-  return stalled_read_.valid();
+  return stalled_read_.valid() && Clock::now() >= stall_start_time_ + min_duration;
 }
 
 }  // namespace exactsplit

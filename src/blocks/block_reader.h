@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "blocks/block_index.h"
+#include "blocks/read_timeout.h"
 #include "blocks/segment_file.h"
 #include "cache/cache.h"
 #include "common/io_thread_pool.h"
@@ -41,8 +42,9 @@ class BlockReader {
  public:
   explicit BlockReader(uint64_t max_prefetch_bytes) : max_prefetch_bytes_(max_prefetch_bytes) {}
 
-  // `cache` only allocates.
-  BlockRead read_block(const BlockLocation& location, IoMode mode, JobCache& cache);
+  // `cache` only allocates. With `can_rebuild`, the caller can read the block's input, so the read is late as soon as
+  // it takes much longer than usual.
+  BlockRead read_block(const BlockLocation& location, IoMode mode, JobCache& cache, bool can_rebuild);
   // Queues a prefetch. The next start_prefetches or read_block starts the queued ones together.
   void prefetch_block(const BlockLocation& location, IoMode mode, const JobCache& cache);
   void start_prefetches(JobCache& cache);
@@ -69,8 +71,8 @@ class BlockReader {
 
   struct ReadBatch;
 
-  // Returns whether a read has timed out and still runs. All reads are then late at once.
-  [[nodiscard]] bool is_stalled();
+  // Returns whether a read has timed out and still runs, since at least `min_duration` ago.
+  [[nodiscard]] bool is_stalled(Clock::duration min_duration);
   void start_batch(const std::shared_ptr<ReadBatch>& batch);
   // These require mutex_.
   [[nodiscard]] bool try_make_room(uint64_t size_bytes);
@@ -83,7 +85,9 @@ class BlockReader {
   boost::unordered_flat_map<uint64_t, PrefetchList::iterator> prefetches_by_checksum_;
   uint64_t started_bytes_ = 0;
   std::atomic<int64_t> advice_count_ = 0;  // Further buffered prefetches that start a read. Renewed by each miss.
+  ReadTimeout timeout_;
   Result stalled_read_;
+  Clock::time_point stall_start_time_;
   std::deque<BlockLocation> recent_blocks_;  // Of read_block. The latest is last.
   IoThreadPool threads_{8};
 };

@@ -305,7 +305,7 @@ SharedBuffer BlockStore::read_block(BlockUsage& usage, const BlockKey& key, JobC
   BlockRead read{.content = unwritten != unwritten_blocks_.end() ? unwritten->second : nullptr};
   const IoMode mode = choose_io_mode(*location->segment);
   lock.unlock();
-  if (!read.content) read = reader_.read_block(*location, mode, cache);
+  if (!read.content) read = reader_.read_block(*location, mode, cache, usage.can_rebuild_blocks);
   const bool is_valid = read.content && compute_content_checksum(key, *read.content) == location->entry.checksum;
   lock.lock();
   if (is_valid) {

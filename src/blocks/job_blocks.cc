@@ -11,6 +11,7 @@
 #include "blocks/block_archive.h"
 #include "blocks/block_store.h"
 #include "common/hash.h"
+#include "input/paths/file_uri.h"
 
 namespace exactsplit {
 namespace {
@@ -193,6 +194,7 @@ void JobBlocks::configure_job(const BlockJobOptions& options) {
   std::call_once(job.configuration, [&] {
     job.label = create_input_label(options.input_paths);
     job.usage.is_preparation = options.is_preparation;
+    job.usage.can_rebuild_blocks = !options.is_preparation && std::ranges::none_of(options.input_paths, is_local_uri);
     job.has_other_holders = options.is_preparation && options.has_other_holders;
     if (job.store != nullptr) job.store->set_surplus_groups(job.usage, options.surplus_groups);
     if (!options.archive_uri.empty()) open_archive(options.archive_uri);
