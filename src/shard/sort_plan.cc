@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <climits>
+#include <cstring>
 #include <utility>
 
 #include "counting/bit_planes.h"
@@ -12,6 +14,9 @@ namespace exactsplit {
 namespace {
 
 static_assert(2 * kMaxStripeRows * SortPlan::kBatchSize <= UINT32_MAX);
+static_assert(SortPlan::kGroupSize == kPlaneWordBits);
+
+using BatchMask = std::array<uint64_t, SortPlan::kBatchSize / kPlaneWordBits>;
 
 // Returns the bits of `mask` in `range`, from the first byte's lowest bit on.
 Bytes copy_bits(std::span<const uint64_t> mask, Range range) {
@@ -20,6 +25,38 @@ Bytes copy_bits(std::span<const uint64_t> mask, Range range) {
   range_mask.front() &= UINT64_MAX << range.begin % kPlaneWordBits;
   range_mask.back() &= UINT64_MAX >> (kPlaneWordBits - 1 - (range.end - 1) % kPlaneWordBits);
   return compress_plane(mask.subspan(first_word, range_mask.size()), range_mask);
+}
+
+// Sets the bit in `mask` of each of `keys` that equals `key`. `has_key` has an element for each bit of `mask`, which is
+// 0 beyond `keys`.
+void find_key_rows(std::span<const uint8_t> keys, uint8_t key, std::span<uint8_t> has_key, std::span<uint64_t> mask) {
+  std::ranges::transform(keys, has_key.begin(), [key](uint8_t other) { return other == key; });
+  extract_plane(has_key, 0, mask);
+}
+
+// Writes the ascending indices of the set bits of `word`, and returns their number. It may overwrite 8 further bytes.
+// A counting sort of the keys takes several times as long, because each increment waits for an earlier store.
+size_t list_set_bits(uint64_t word, uint8_t* indices) {
+  struct ByteBits {
+    uint64_t indices;  // One in each byte.
+    size_t count;
+  };
+  static constexpr auto kByteBits = [] {
+    std::array<ByteBits, UINT8_MAX + 1> table{};
+    for (uint32_t byte = 0; byte < table.size(); ++byte) {
+      for (uint32_t rest = byte; rest != 0; rest &= rest - 1)
+        table[byte].indices |= static_cast<uint64_t>(std::countr_zero(rest)) << CHAR_BIT * table[byte].count++;
+    }
+    return table;
+  }();
+  size_t count = 0;
+  for (uint64_t first_index = 0; first_index < kPlaneWordBits; first_index += CHAR_BIT) {
+    const ByteBits& bits = kByteBits[word >> first_index & UINT8_MAX];
+    const uint64_t byte_indices = bits.indices + first_index * 0x0101010101010101;
+    std::memcpy(indices + count, &byte_indices, sizeof(byte_indices));
+    count += bits.count;
+  }
+  return count;
 }
 
 // Returns the rows whose positions `selection` has.
@@ -31,9 +68,7 @@ RowSelection select_rows(const RowOrder& order, const RowSelection& selection, s
   for (size_t key = 0; key <= UINT8_MAX; ++key) {
     const Range positions = order.get_key_positions(key);
     if (positions.empty()) continue;
-    std::ranges::transform(keys, has_key.begin(),
-                           [key = static_cast<uint8_t>(key)](uint8_t other) { return other == key; });
-    extract_plane(has_key, 0, key_mask);
+    find_key_rows(keys, key, has_key, key_mask);
     expand_plane(copy_bits(selection.get_mask(), {first_position + positions.begin, first_position + positions.end}),
                  key_mask, row_mask);
   }
@@ -72,20 +107,26 @@ SortPlan::SortPlan(const RowOrder& order, const RowSelection* position_selection
     begin += key_counts[key] + kMoveSize;
   }
   lanes.resize((keys.size() + kBatchSize - 1) / kBatchSize * kBatchSize);
-  for (size_t first = 0; first < keys.size(); first += kGroupSize) {
-    if (first % kBatchSize == 0) first_moves.push_back(moves.size());
-    const std::span<const uint8_t> group = keys.subspan(first, std::min(kGroupSize, keys.size() - first));
-    std::array<uint8_t, UINT8_MAX + 1> offsets{};  // By key. They are counts at first.
-    for (const uint8_t key : group) ++offsets[key];
-    for (size_t run_index = 0, offset = 0; run_index < run_keys.size(); ++run_index) {
-      const size_t count = std::exchange(offsets[run_keys[run_index]], offset);
-      for (size_t index = 0; index < count; index += kMoveSize)
-        moves.push_back((runs[run_index].end + index) * kBatchSize + first % kBatchSize + offset + index);
-      runs[run_index].end += count;
-      offset += count;
+  std::vector<BatchMask> key_masks(run_keys.size());
+  for (size_t first = 0; first < keys.size(); first += kBatchSize) {
+    first_moves.push_back(moves.size());
+    const std::span<const uint8_t> batch = keys.subspan(first, std::min(kBatchSize, keys.size() - first));
+    for (size_t index = 0; index < runs.size(); ++index) {
+      std::array<uint8_t, kBatchSize> has_key{};
+      find_key_rows(batch, run_keys[index], has_key, key_masks[index]);
     }
-    uint8_t* const group_lanes = &lanes[first];
-    for (size_t lane = 0; lane < group.size(); ++lane) group_lanes[offsets[group[lane]]++] = lane;
+    std::array<uint8_t, kBatchSize + sizeof(uint64_t)> batch_lanes;
+    for (size_t offset = 0; offset < batch.size();) {
+      const size_t group_index = offset / kGroupSize;
+      for (size_t run_index = 0; run_index < runs.size(); ++run_index) {
+        const size_t count = list_set_bits(key_masks[run_index][group_index], &batch_lanes[offset]);
+        for (size_t index = 0; index < count; index += kMoveSize)
+          moves.push_back((runs[run_index].end + index) * kBatchSize + offset + index);
+        runs[run_index].end += count;
+        offset += count;
+      }
+    }
+    std::copy_n(batch_lanes.begin(), batch.size(), &lanes[first]);
   }
   first_moves.push_back(moves.size());
   moves.shrink_to_fit();
