@@ -87,7 +87,7 @@ class Statistic {
   virtual ~Statistic() = default;
 
   // `bin_counts` is by column. Between shards the accumulator holds at most `max_bytes`. It encodes the sums of several
-  // shards in `code`.
+  // shards, or of the only one, in `code`.
   [[nodiscard]] virtual std::unique_ptr<TileAccumulator> create_accumulator(std::span<const uint32_t> bin_counts,
                                                                             size_t max_bytes, CountCode code) const = 0;
 

@@ -145,7 +145,7 @@ std::optional<Bytes> TileCounter::add_shard(const RowSegments& segments, bool is
     count_shard_column(segments, std::bind_front(std::cref(read_column), index), column,
                        scratch_.listed_bins.data() + held_bin_count);
     if (!is_flushed) continue;
-    append_histograms(column);
+    append_histograms(column, is_last);
     scratch_.listed_bins.resize(held_bin_count);
   }
   return is_flushed ? std::optional(take_output()) : std::nullopt;
@@ -184,7 +184,7 @@ std::span<uint32_t> TileCounter::widen_table(const Column& column, size_t table_
   return counts;
 }
 
-void TileCounter::append_histograms(Column& column) {
+void TileCounter::append_histograms(Column& column, bool is_last) {
   // A counting sort of the overflows by table.
   const std::vector<uint32_t> overflows = std::exchange(column.overflows, {});
   const std::span<uint32_t> overflow_bins = scratch_.overflows.get_span(overflows.size());
@@ -194,7 +194,8 @@ void TileCounter::append_histograms(Column& column) {
   std::inclusive_scan(overflow_ends.begin(), overflow_ends.end(), overflow_ends.begin());
   for (const uint32_t index : overflows) overflow_bins[overflow_ends[stride.Divide(index)]++] = stride.Remainder(index);
 
-  const CountCode code = shard_segments_.size() > 1 ? code_ : CountCode::kPacked;
+  // One of several shards is merged with the others, and encoded again.
+  const CountCode code = shard_segments_.size() > 1 || (is_last && !has_earlier_output_) ? code_ : CountCode::kPacked;
   // The skipped bin's count conserves the rows whatever the other counters hold, so their sum needs its own check.
   const bool has_skipped_bin = column.skipped_bin != kNoFrequentBin;
   uint64_t counter_sum = 0;
@@ -224,7 +225,7 @@ void TileCounter::append_histograms(Column& column) {
 
 std::optional<Bytes> TileCounter::flush() {
   if (shard_segments_.empty()) return std::nullopt;
-  for (Column& column : columns_) append_histograms(column);
+  for (Column& column : columns_) append_histograms(column, /*is_last=*/false);
   return take_output();
 }
 
@@ -233,6 +234,7 @@ Bytes TileCounter::take_output() {
   segments_.clear();
   scratch_.listed_bins.clear();
   row_count_ = 0;
+  has_earlier_output_ = true;
   // The copy has the exact size, and the scratch memory keeps its capacity.
   Bytes output = scratch_.output;
   scratch_.output.clear();

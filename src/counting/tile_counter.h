@@ -19,7 +19,7 @@ namespace exactsplit {
 // describes its output.
 class TileCounter final : public TileAccumulator {
  public:
-  // Between shards it holds at most `max_bytes`. Sums of several shards are encoded in `code`.
+  // Between shards it holds at most `max_bytes`. Sums of several shards, or of the only one, are encoded in `code`.
   TileCounter(std::span<const uint32_t> bin_counts, size_t max_bytes, CountCode code);
 
   std::optional<Bytes> add_shard(const RowSegments& segments, bool is_last, const ColumnReader& read_column) override;
@@ -39,7 +39,7 @@ class TileCounter final : public TileAccumulator {
   std::vector<uint32_t> add_row_counts(const RowSegments& segments);
   void append_listed_segment(Column& column, size_t segment_index, CountCode code);
   std::span<uint32_t> widen_table(const Column& column, size_t table_index);
-  void append_histograms(Column& column);
+  void append_histograms(Column& column, bool is_last);
   Bytes take_output();
 
   const size_t max_bytes_;
@@ -51,6 +51,7 @@ class TileCounter final : public TileAccumulator {
   uint32_t class_count_ = 0;
   size_t table_count_ = 0;
   size_t row_count_ = 0;
+  bool has_earlier_output_ = false;
 };
 
 }  // namespace exactsplit

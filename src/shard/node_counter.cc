@@ -7,6 +7,7 @@
 #include <ranges>
 #include <utility>
 
+#include "blocks/job_blocks.h"
 #include "encoding/histogram_view.h"
 #include "encoding/scratch_buffer.h"
 #include "model/job.h"
@@ -151,9 +152,11 @@ std::vector<uint32_t> list_bin_counts(ColumnSpan columns) {
   return bin_counts;
 }
 
-// With one row group, a holder scores its own sums.
+// With one row group, a holder scores its own sums. Temporary workers share a machine, on which a byte costs little.
 CountCode choose_code(const JobContext& context) {
-  return context.cluster.worker_count > context.cluster.row_group_width ? CountCode::kRice : CountCode::kPacked;
+  const bool uses_network =
+      context.cluster.worker_count > context.cluster.row_group_width && !context.blocks->is_worker_temporary();
+  return uses_network ? CountCode::kRice : CountCode::kPacked;
 }
 
 }  // namespace

@@ -348,6 +348,29 @@ TEST_P(CountingTest, RejectsTooFewBins) {
   EXPECT_THROW(counter.add_shard(segments, /*is_last=*/true, read_column), Error);
 }
 
+// A member with one shard sends its tables as they are.
+TEST_P(CountingTest, UsesRequestedCodeUnlessShardIsMergedWithOthers) {
+  constexpr size_t kRowCount = 10'000;
+  constexpr uint32_t kBinCount = 4097;
+  const RowSegments segments =
+      build_segments({std::vector<uint8_t>(kRowCount), {}, std::array{0U}, std::array<uint16_t, 1>{1}, 1});
+  std::vector<uint16_t> bins(kRowCount);
+  for (uint16_t& bin : bins) bin = random_() % kBinCount;
+  const auto add_shard = [&](TileCounter& counter, bool is_last) {
+    const auto read_column = [&](size_t, const ColumnConsumer& consumer) { consumer.consume_bins(bins); };
+    return counter.add_shard(segments, is_last, read_column).value();
+  };
+  const auto encode_only_shard = [&](CountCode code) {
+    TileCounter counter(std::array{kBinCount}, 0, code);
+    return add_shard(counter, /*is_last=*/true);
+  };
+  const Bytes packed = encode_only_shard(CountCode::kPacked);
+  EXPECT_LT(encode_only_shard(CountCode::kRice).size(), packed.size() * 9 / 10);
+  TileCounter counter(std::array{kBinCount}, 0, CountCode::kRice);
+  EXPECT_EQ(add_shard(counter, /*is_last=*/false), packed);
+  EXPECT_EQ(add_shard(counter, /*is_last=*/true), packed);
+}
+
 // Bin 0 is frequent, so its count is derived from the others, and the histogram would conserve the rows.
 TEST_P(CountingTest, DetectsLostIncrementInColumnWithFrequentBin) {
   constexpr size_t kRowCount = 1000;
