@@ -14,6 +14,7 @@ from wide_jobs import FEATURE_GENERATORS, create_wide_job, create_wide_table
 
 ROW_COUNT = 16 * 1280
 IS_SAMPLED = np.arange(ROW_COUNT) % 1280 <= 1280 // 7
+ALL_LEVELS = [f"level {depth}" for depth in range(4)]
 
 
 @pytest.fixture(scope="module")
@@ -148,6 +149,43 @@ def test_first_pass_selects_candidates_when_sample_shows_no_effect(tmp_path, wor
     phases = [phase["name"] for phase in report["phases"]]
     assert phases[phases.index("sample") :][:4] == ["sample", "level 0", "guess", "level 1"]
     assert report["passes"] == 2
+
+
+@pytest.mark.parametrize(
+    ("effects", "value_count", "copy_count", "expected_phases"),
+    [
+        pytest.param((0.4, 0.2, 0.1), 8, 0, ["level 0", "guess", "level 1"], id="strong effects"),
+        pytest.param((0.1, 0.038, 0), 8, 0, ["level 0", "guess", "level 1", "level 3"], id="weak second level"),
+        pytest.param((0, 0, 0), 8, 0, ALL_LEVELS, id="noise"),
+        pytest.param((0.4, 0.2, 0.1), 2000, 0, ALL_LEVELS, id="few rows for each bin"),
+        pytest.param((0.4, 0.2, 0.1), 8, 100, ALL_LEVELS, id="more effects than candidates"),
+    ],
+)
+def test_job_without_sample_guesses_from_first_pass(
+    tmp_path, worker, effects, value_count, copy_count, expected_phases
+):
+    random = np.random.default_rng(0)
+    matrix = random.integers(value_count, size=(400, ROW_COUNT), dtype=np.int16)
+    matrix[3 : 3 + copy_count] = matrix[0]
+    rates = 0.2 + np.array(effects) @ (matrix[:3] >= value_count // 2)
+    # Each rate is met exactly, so that the weak splits have 0.8 to 0.9 of the gain that noise can explain.
+    labels = np.zeros(ROW_COUNT, np.int8)
+    for rate in np.unique(rates):
+        rows = np.flatnonzero(rates == rate)
+        labels[rows[: round(rate * len(rows))]] = 1
+    columns = {f"x{index}": values for index, values in enumerate(matrix)}
+    job = {
+        "input": {"paths": [str(tmp_path / "data")]},
+        "label": {"column": "accepted"},
+        "features": list(columns),
+        "tree": {"max_depth": 4},
+    }
+    write_job(tmp_path, job, [pa.table(columns | {"accepted": labels})])
+    expected = worker.run_job(job, worker_count=3, parameters={"speculation": False, "reuse_histograms": False})
+    api_path = worker.submit_job(job, worker_count=3, parameters={"reuse_histograms": False})
+    assert worker.wait_for_result(api_path) == expected
+    phases = [phase["name"] for phase in worker.request_document(api_path + "/report")["phases"]]
+    assert [name for name in phases if name.startswith(("sample", "guess", "level"))] == expected_phases
 
 
 def test_wrong_deepest_node_counts_only_its_rows_again(tmp_path, worker):

@@ -17,6 +17,8 @@ constexpr uint64_t kMinChildPercentage = 15;
 constexpr size_t kFeaturesPerCandidate = 5;
 // A feature whose gain is below this share of the best one in a node is unlikely to win in the node's children.
 constexpr float kMinGainShare = 0.3;
+// Features with this share of a node's best gain have won two levels below it (journal/speculation.md).
+constexpr float kMaxOmittedGainShare = 0.15;
 // A gain is noise unless it exceeds the median by this multiple of the distance from the lower quartile to the median.
 constexpr float kNoiseSpreadCount = 4;
 // A holder has at most this multiple of the mean number of candidates, and one more.
@@ -184,6 +186,15 @@ void FeatureRanking::add_decision(const ResultEntries& decision) {
     if (kind != PassEntryKind::kFeatureGains) continue;
     for (const auto& [node_index, gain] : decode_feature_gains(entry)) set_gain(node_index, feature_index, gain);
   }
+}
+
+bool FeatureRanking::is_selective(uint32_t node_index) const {
+  const auto entry = node_gains_.find(node_index);
+  if (entry == node_gains_.end()) return false;
+  std::vector<float> gains = entry->second;
+  const auto first_omitted = gains.begin() + gains.size() / kFeaturesPerCandidate;
+  std::ranges::nth_element(gains, first_omitted, std::greater());
+  return *first_omitted < kMaxOmittedGainShare * std::ranges::max(gains);
 }
 
 std::vector<uint32_t> FeatureRanking::select_candidates(const Tree& tree, std::span<const uint32_t> nodes,

@@ -55,6 +55,10 @@ class FeatureRanking {
   // Adds the gains in the decision of a pass.
   void add_decision(const ResultEntries& decision);
 
+  // Returns whether the node's features beyond the best fifth have only a small share of the best gain. Otherwise
+  // candidates probably omit a winner below the node, because many features have effects, or noise is as strong.
+  [[nodiscard]] bool is_selective(uint32_t node_index) const;
+
   // Returns the ascending indices of at most a fifth of the features: those most likely to win in and below `nodes`,
   // above `end_depth`. `holders` is empty, or has the index of each feature's holder in a row group. A step waits for
   // the holder with the most candidates, so that one omits its least likely ones, and the others add some.

@@ -1,6 +1,7 @@
 #include "jobs/train/tree_guesser.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "counting/statistic.h"
@@ -9,15 +10,21 @@
 namespace exactsplit {
 namespace {
 
-// With fewer rows, noise decides most splits of realistic data. With fewer features, a fifth of them omits winners.
-constexpr uint64_t kMinRowCount = uint64_t{1} << 26;
+// With fewer features, a fifth of them omits winners.
 constexpr size_t kMinFeatureCount = 400;
+// With fewer rows, a sample of realistic data omits winners, so the first pass ranks the features.
+constexpr uint64_t kMinSampledInputRowCount = uint64_t{1} << 26;
 // In a grid, the tables of a guess's leaves cost little (journal/grid-on-machines.md).
-constexpr uint64_t kMinGridRowCount = 50'000'000;
+constexpr uint64_t kMinSampledGridRowCount = 50'000'000;
+// A guess saves reads of the rows, and adds tables. A table's cell costs as much as reading about this many rows.
+constexpr uint64_t kRowReadsPerTableCell = 8;
 // The counters of more than 32 leaves overflow the CPU's cache.
 constexpr uint32_t kMaxLevelCount = 5;
 // A feature outside the candidates often wins where the guessed split has less than this compute_significance.
 constexpr double kMinReliableSignificance = 2;
+// Exact gains also rank the weak features, which mostly win in the first level that noise could explain. A split with
+// less than this compute_significance loses to the noise of the other features.
+constexpr double kMinLastLevelSignificance = 0.5;
 // Bounds the time that wrong guesses waste.
 constexpr uint32_t kMaxGuessCount = 3;
 
@@ -28,21 +35,27 @@ TreeGuesser::TreeGuesser(const SearchInput& search, const TreeGrower& grower, Sp
       grower_(grower),
       is_forced_(speculation == Speculation::kAlways),
       max_depth_(grower.get_frontier().empty() ? 0 : search.settings.tree->max_depth - 1) {
+  if (max_depth_ == 0 || speculation == Speculation::kNever) return;
+  if (!is_forced_ && search.features.size() < kMinFeatureCount) return;
   uint64_t row_count = 0;
   for (const uint32_t index : grower.get_tree()->list_roots()) row_count += (*grower.get_tree())[index].row_count;
-  const bool is_in_grid = search.source.get_context().cluster.row_group_width > 1;
-  const bool is_large =
-      row_count >= (is_in_grid ? kMinGridRowCount : kMinRowCount) && search.features.size() >= kMinFeatureCount;
-  if (max_depth_ > 0 && (is_forced_ || (speculation == Speculation::kAutomatic && is_large))) {
+  const ClusterShape& cluster = search.source.get_context().cluster;
+  const uint64_t table_cell_count = uint64_t{search.settings.get_class_count()} * find_max_bin_count(search.features);
+  if (is_forced_ || row_count >= (cluster.row_group_width > 1 ? kMinSampledGridRowCount : kMinSampledInputRowCount)) {
     sample_ranking_.emplace(search, grower.get_tree(), grower.get_frontier());
+    has_sample_ = true;
+  } else if (row_count / cluster.worker_count * cluster.row_group_width >= kRowReadsPerTableCell * table_cell_count) {
+    guess_ = grower.get_tree();  // The first pass then ranks the features.
   }
 }
 
-bool TreeGuesser::is_predictable(const Tree& tree, std::span<const uint32_t> split_nodes) const {
+bool TreeGuesser::is_predictable(const Tree& tree, std::span<const uint32_t> split_nodes,
+                                 double min_significance) const {
   if (is_forced_) return !split_nodes.empty();
   // Below splits that noise can explain, any feature may win.
-  return has_majority(tree, split_nodes,
-                      [&](uint32_t index) { return is_split_significant(search_.strata, tree, index, 1); });
+  return has_majority(tree, split_nodes, [&](uint32_t index) {
+    return is_split_significant(search_.strata, tree, index, min_significance);
+  });
 }
 
 bool TreeGuesser::is_guess_doubtful() const {
@@ -131,8 +144,10 @@ void TreeGuesser::apply_decision(const ResultEntries& decision) {
   if (sample_ranking_) return apply_sample(decision);
   const std::vector<uint32_t> split_nodes = candidate_grower_->apply_decision(decision);
   const TreePointer tree = candidate_grower_->get_tree();
-  if (!is_predictable(*tree, split_nodes) || !fits_in_tile(*tree)) return candidate_grower_.reset();
+  const double min_significance = has_exact_candidates_ ? kMinLastLevelSignificance : 1;
+  if (!is_predictable(*tree, split_nodes, min_significance) || !fits_in_tile(*tree)) return candidate_grower_.reset();
   guess_ = tree;
+  if (!is_predictable(*tree, split_nodes)) return candidate_grower_.reset();
   ++guessed_level_count_;
   if (!deeper_candidates_.empty())
     start_search(std::exchange(deeper_candidates_, {}), tree, candidate_grower_->get_frontier());
@@ -155,6 +170,10 @@ void TreeGuesser::observe_pass(const ResultEntries& decision) {
   if (!is_predictable(tree, shallowest_parents)) return;
   FeatureRanking ranking(search_.features.size());
   ranking.add_decision(decision);
+  // Without a sample, passes are so short that only a guess of several right levels repays its steps.
+  if (!has_sample_ && !has_majority(*guess, refuted_nodes, std::bind_front(&FeatureRanking::is_selective, &ranking)))
+    return;
+  has_exact_candidates_ = true;
   start_guess(select_candidates(ranking, *guess, refuted_nodes, get_end_depth()));
 }
 
