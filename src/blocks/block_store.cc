@@ -122,6 +122,12 @@ void BlockStore::start_job(BlockUsage& usage) {
 void BlockStore::finish_job(BlockUsage& usage, const JobCache& cache) {
   reader_.cancel_prefetches(cache);
   const std::lock_guard lock(mutex_);
+  // Only another preparation would return a lost block of local files to its holder. Nothing waits for these tasks.
+  if (usage.is_preparation && !is_temporary() && !usage.segments.empty()) {
+    for (const SegmentPointer& segment : usage.segments)
+      std::ignore = cleanup_thread_.try_submit_task(std::bind_front(sync_segment_path, segment->path));
+    std::ignore = cleanup_thread_.try_submit_task(std::bind_front(sync_segment_path, directory_.get_path()));
+  }
   index_.finish_job(usage);
 }
 

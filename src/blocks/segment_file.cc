@@ -94,6 +94,8 @@ std::error_code append_blocks(const fs::path& path, std::span<const TableEntry> 
   return file.write_bytes(std::move(table_bytes), get_table_entry_offset(entries.front().table_index));
 }
 
+void sync_segment_path(const fs::path& path) { ::fsync(OpenFile(path, O_RDONLY).get_descriptor()); }
+
 void erase_stored_block(const fs::path& path, const TableEntry& entry) {
   const OpenFile file(path, O_WRONLY);
   std::ignore = file.write_bytes(encode_erased_entry(), get_table_entry_offset(entry.table_index));

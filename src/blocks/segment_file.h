@@ -35,6 +35,9 @@ std::error_code create_segment_file(const std::filesystem::path& path, const Inp
 std::error_code append_blocks(const std::filesystem::path& path, std::span<const TableEntry> entries,
                               std::span<const SharedBuffer> contents, IoMode mode);
 
+// Makes a segment file, or their directory, outlast a power loss.
+void sync_segment_path(const std::filesystem::path& path);
+
 // Invalidates the entry, and returns the block's space to the file system.
 void erase_stored_block(const std::filesystem::path& path, const TableEntry& entry);
 

@@ -65,6 +65,16 @@ def test_search_survives_failing_batches_of_direct_reads(tmp_path, case, file_fa
         assert_detected_errors(node.worker, fault)
 
 
+@pytest.mark.parametrize("fault", ["blocked_sync", "sync_error"])
+def test_preparation_syncs_its_blocks_without_waiting(tmp_path, case, file_faults, fault):
+    with FaultCluster(tmp_path) as cluster:
+        (node,) = cluster.add_nodes(1, launcher=file_faults.launcher)
+        with file_faults.enable_fault(fault, BLOCK_FILES):
+            _, search = prepare_case(node.worker, case)
+            file_faults.wait_for_injection(fault)
+            assert cluster.run_job(search)["state"] == "succeeded"
+
+
 @pytest.mark.parametrize("fault", ["full_disk", "lost_write", "blocked_write"])
 def test_preparation_and_search_survive_failing_block_writes(tmp_path, case, file_faults, fault):
     with FaultCluster(tmp_path) as cluster:
