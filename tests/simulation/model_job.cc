@@ -36,6 +36,7 @@ void ModelJob::summarize_columns(wire::JobSummary& summary) const {
   summary.set_column_groups(std::string(std::min(group_count, column_group_count), 8));
   summary.set_table_bytes(kTableBytesPerGroup * summary.column_groups().size());
   summary.set_requested_row_group_width(row_group_width);
+  summary.set_request_seconds(request_seconds);
 }
 
 PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {

@@ -22,6 +22,7 @@ struct ModelJob {
   bool has_parts = true;    // Each step begins with a lookup, in which owners offer the state of the previous one.
   double cached_share = 0;  // The probability that a member finds a part of a tile, or waits for another job.
   bool stores_blocks = false;
+  double request_seconds = 0;  // As in wire::JobSummary.
   // Each decision has an entry that depends on the machine that finalizes the first tile, as that of a lookup does.
   bool has_divergent_decisions = false;
   static constexpr uint64_t kDivergentKey = UINT64_MAX;

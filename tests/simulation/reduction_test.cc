@@ -95,6 +95,23 @@ TEST(StealingTest, StealsNothingWhileInputIsThrottledOrCachesFill) {
   }
 }
 
+TEST(StealingTest, LeavesStoredBlocksToTheirHolderIfS3ObjectsAreSmall) {
+  SimulationOptions options = create_options(25, /*row_group_width=*/5);
+  options.stored_block_cost = 0.25;
+  SimulatedCluster first_cluster(options);
+  measure_job(first_cluster);
+  options.disks = first_cluster.disks;
+  const auto count_built_rows = [&](double object_row_count) {
+    options.job.request_seconds = static_cast<double>(options.job.row_count) / object_row_count / 5000;
+    SimulatedCluster cluster(options);
+    cluster.workers[3]->host_slowdown = 2;
+    measure_job(cluster);
+    return cluster.built_row_count;
+  };
+  EXPECT_EQ(count_built_rows(1000), 0);
+  EXPECT_GT(count_built_rows(100'000), 0);
+}
+
 TEST(StealingTest, StealsNothingAfterAReaderHasCrashed) {
   for (const bool has_crashed_reader : {false, true}) {
     SimulationOptions options = create_options(25);

@@ -60,6 +60,11 @@ bool may_fetch_blocks(const wire::JobSummary& job) {
   return job.has_local_input() && (job.moves_blocks() || job.requested_row_group_width() != 0);
 }
 
+bool is_bound_by_requests(const wire::JobSummary& job) {
+  constexpr double kGroupColumnCount = 8;
+  return 1e9 * job.request_seconds() > kGroupColumnCount * kColdCellTime * static_cast<double>(job.row_count());
+}
+
 uint32_t compute_even_width(size_t member_count, uint32_t max_width) {
   const size_t group_count = (member_count + max_width - 1) / max_width;
   return static_cast<uint32_t>((member_count + group_count - 1) / group_count);

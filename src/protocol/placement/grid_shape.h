@@ -27,6 +27,10 @@ inline bool needs_complete_blocks(const wire::JobSummary& job) {
   return job.has_local_input() && !may_fetch_blocks(job);
 }
 
+// Returns whether one request to S3 for each Parquet row group, at the whole cluster's rate, takes longer than reading
+// a column group from the responses. Then building blocks again costs many times what a slow holder delays the job.
+bool is_bound_by_requests(const wire::JobSummary& job);
+
 // Returns the width of the widest row group if `member_count` members form the fewest groups of at most `max_width`.
 uint32_t compute_even_width(size_t member_count, uint32_t max_width);
 

@@ -124,7 +124,8 @@ void write_row_groups(const PlanRequest& request, const Grid& grid, wire::Plan& 
           .max_column_count = (1 - kSpareRoomFraction) * room_columns,
           .max_stored_column_count = reads_rows ? HUGE_VAL : room_columns,
           .takes_cold_groups = !member.is_slow() && takes_cold_groups,
-          .keeps_warm_groups = !reads_rows && (request.previous != nullptr || member.is_slow())};
+          .keeps_warm_groups =
+              reads_rows ? is_bound_by_requests(request.job) : request.previous != nullptr || member.is_slow()};
     }
     wire::RowGroup& row_group = *plan.add_row_groups();
     if (holder_majority > 0 && !request.has_crashed_reader) {

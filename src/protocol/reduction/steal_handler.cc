@@ -160,7 +160,7 @@ std::vector<CountingTask> StealHandler::select_tasks(Slot slot, const wire::Stea
     if (!tasks_.is_stealable(task) || !is_acceptable || !(task.is_shared || reads_rows)) continue;
     const std::optional<uint32_t> group = schedule_.tiles[task.position].layout.column_group;
     const bool has_blocks = group && thief.stored_groups[*group % kMaxColumnGroupCount];
-    if (!takes_cold_tasks && !has_blocks) continue;
+    if (!has_blocks && (!takes_cold_tasks || (is_bound_by_requests(job) && !tasks_.lacks_blocks(part)))) continue;
     const double thief_cost = tasks_.estimate_cost(part, thief.stored_groups);
     const Seconds thief_time = thief_cost * thief.row_duration;
     if (schedule_.tiles[task.position].layout.stores_blocks) {

@@ -247,6 +247,16 @@ TEST(PlacementTest, DealsAdjacentColumnGroupsOfRemoteInput) {
   for (Incarnation worker = 1; worker <= 8; ++worker) EXPECT_NEAR(count_held_groups(*plan, worker), 31.5, 0.5);
 }
 
+TEST(PlacementTest, BuildsNoBlocksOfSmallS3ObjectsAgainForSpeed) {
+  for (const double object_row_count : {1000, 100'000}) {
+    PlanRequest request = create_request(10, 25'000'000, 2000);
+    request.job.set_request_seconds(25'000'000 / object_row_count / 5000);
+    report_blocks(request, 250);
+    request.candidates[3].reply.mutable_speed()->set_average(0.5);
+    EXPECT_EQ(count_held_groups(*build_plan(request).plan, 4) == 25, object_row_count == 1000);
+  }
+}
+
 TEST(PlacementTest, ExemptsASlowMemberFromMergingWhereRowsCannotMove) {
   PlanRequest request = create_request(8, 8'000'000, 2000);
   request.job.set_has_local_input(true);
