@@ -112,22 +112,6 @@ void ColumnSummarizer::add_time(Timestamp time, std::span<const CodeCount> count
   sample_value(mix_bits(~static_cast<uint64_t>(time)), counts);
 }
 
-template <typename Number>
-void ColumnSummarizer::count_fractions(std::span<const Number> numbers, std::span<const uint16_t> codes) {
-  if (!summary_.fraction_histogram) return;
-  // Selects without a branch, because a holdout's rows are unpredictable.
-  ScannedNumbers& selected = *scanned_;
-  size_t row_count = 0;
-  for (size_t row = 0; row < numbers.size(); ++row) {
-    const double fraction = get_fraction(numbers[row]);
-    selected.keys[row_count] = get_number_key(fraction);
-    selected.codes[row_count] = codes[row];
-    row_count += static_cast<size_t>(fraction > 0) * static_cast<size_t>(codes[row] < layout_.evaluated_code_count);
-  }
-  summary_.fraction_histogram->visit_counters({selected.keys.data(), row_count},
-                                              [&](size_t row, uint64_t* counters) { ++counters[selected.codes[row]]; });
-}
-
 void ColumnSummarizer::add_numbers(NumericBatch numbers, std::span<const uint16_t> codes, uint16_t skipped_code) {
   if (cells_ == Cells::kLargeNumbers) return TallyConsumer::add_numbers(numbers, codes, skipped_code);
   if (!scanned_) scanned_ = std::make_unique_for_overwrite<ScannedNumbers>();
@@ -147,7 +131,10 @@ void ColumnSummarizer::add_numbers(NumericBatch numbers, std::span<const uint16_
     const double number = std::visit([row](auto values) -> double { return values[row]; }, numbers);
     sample_value(hash_number(number), {{{codes[row], 1}}});
   }
-  if (scanned.fraction_count > 0) std::visit([&](auto values) { count_fractions(values, codes); }, numbers);
+  if (!summary_.fraction_histogram) return;
+  summary_.fraction_histogram->visit_counters(
+      {scanned.fraction_keys.data(), scanned.fraction_count},
+      [&](size_t row, uint64_t* counters) { ++counters[scanned.fraction_codes[row]]; });
 }
 
 }  // namespace exactsplit

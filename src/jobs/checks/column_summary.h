@@ -73,8 +73,6 @@ class ColumnSummarizer final : public TallyConsumer {
  private:
   // Returns the number of evaluated rows.
   uint64_t count_key(CellKeyHistogram& histogram, CellKey key, std::span<const CodeCount> counts) const;
-  template <typename Number>
-  void count_fractions(std::span<const Number> numbers, std::span<const uint16_t> codes);
   // Adds a number to everything but the histogram of values.
   void describe_number(double number, uint64_t evaluated_row_count, std::span<const CodeCount> counts);
   [[nodiscard]] uint64_t get_max_value_hash() const;

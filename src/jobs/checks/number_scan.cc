@@ -56,9 +56,9 @@ void scan_vectors(const Number* numbers, const uint16_t* codes, size_t first_row
   const auto to_words = [](auto mask) HWY_ATTR { return hn::RebindMask(kWordTag, mask); };
   const Words one = hn::Set(kWordTag, 1);
   Words nonzero_counts = hn::Zero(kWordTag);
-  Words fraction_counts = hn::Zero(kWordTag);
   Words max_magnitudes = hn::Zero(kWordTag);  // Their bits have their order.
   size_t evaluated_count = result.evaluated_count;
+  size_t fraction_count = result.fraction_count;
   for (size_t row = 0; row < row_count; row += hn::Lanes(kNumberTag)) {
     const Numbers values = load_numbers(numbers + row);
     const Words row_codes = hn::PromoteTo(kWordTag, hn::LoadU(kCodeTag, codes + row));
@@ -67,9 +67,9 @@ void scan_vectors(const Number* numbers, const uint16_t* codes, size_t first_row
     const auto is_read = hn::And(is_present, hn::Ne(row_codes, hn::Set(kWordTag, limits.skipped_code)));
     const auto is_evaluated = hn::Lt(row_codes, hn::Set(kWordTag, limits.evaluated_code_count));
     const auto is_nonzero = hn::And(is_evaluated, to_words(hn::Gt(magnitudes, hn::Zero(kNumberTag))));
-    const auto is_fraction = hn::And(is_evaluated, to_words(hn::Lt(hn::Floor(values), values)));
+    const Numbers fractions = hn::Sub(magnitudes, hn::Floor(magnitudes));
+    const auto is_fraction = hn::And(is_evaluated, to_words(hn::Gt(fractions, hn::Zero(kNumberTag))));
     nonzero_counts = hn::MaskedAddOr(nonzero_counts, is_nonzero, nonzero_counts, one);
-    fraction_counts = hn::MaskedAddOr(fraction_counts, is_fraction, fraction_counts, one);
     max_magnitudes = hn::MaskedMaxOr(max_magnitudes, is_read, max_magnitudes, hn::BitCast(kWordTag, magnitudes));
 
     const Words hashes = hash_numbers(hn::BitCast(kWordTag, values));
@@ -89,10 +89,15 @@ void scan_vectors(const Number* numbers, const uint16_t* codes, size_t first_row
     store_narrowed(hn::Compress(row_codes, is_evaluated), &result.codes[evaluated_count]);
     store_narrowed(hn::Compress(buckets, is_evaluated), &result.buckets[evaluated_count]);
     evaluated_count += hn::CountTrue(kWordTag, is_evaluated);
+
+    hn::StoreU(hn::Compress(get_number_keys(hn::BitCast(kWordTag, fractions)), is_fraction), kWordTag,
+               &result.fraction_keys[fraction_count]);
+    store_narrowed(hn::Compress(row_codes, is_fraction), &result.fraction_codes[fraction_count]);
+    fraction_count += hn::CountTrue(kWordTag, is_fraction);
   }
   result.evaluated_count = evaluated_count;
-  result.fraction_count += hn::ReduceSum(kWordTag, fraction_counts);
-  result.integer_count += hn::ReduceSum(kWordTag, hn::Sub(nonzero_counts, fraction_counts));
+  result.integer_count += hn::ReduceSum(kWordTag, nonzero_counts) - (fraction_count - result.fraction_count);
+  result.fraction_count = fraction_count;
   result.max_magnitude = std::max(result.max_magnitude, std::bit_cast<double>(hn::ReduceMax(kWordTag, max_magnitudes)));
 }
 

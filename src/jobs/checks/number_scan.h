@@ -28,6 +28,9 @@ struct ScannedNumbers {
   // Of the evaluated rows. The integers exclude 0.
   uint64_t integer_count = 0;
   uint64_t fraction_count = 0;
+  // For each of those fractions: the key of the magnitude of its fractional part, and its code.
+  std::array<CellKey, kCapacity> fraction_keys;
+  std::array<uint16_t, kCapacity> fraction_codes;
 
   // Of the rows that are not skipped.
   double max_magnitude = 0;

@@ -1,7 +1,7 @@
 #include "jobs/inspect/cell_keys.h"
 
 #include <fmt/chrono.h>
-#include <zlib.h>
+#include <libdeflate.h>
 
 #include <algorithm>
 #include <array>
@@ -32,9 +32,7 @@ int64_t count_hours(Integer nanoseconds) {
   return nanoseconds / kNanosecondsPerHour - (nanoseconds % kNanosecondsPerHour < 0);
 }
 
-uint64_t compute_crc32(std::string_view text) {
-  return crc32_z(0, reinterpret_cast<const Bytef*>(text.data()), text.size());
-}
+uint64_t compute_crc32(std::string_view text) { return libdeflate_crc32(0, text.data(), text.size()); }
 
 }  // namespace
 

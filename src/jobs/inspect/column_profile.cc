@@ -25,10 +25,14 @@ void ColumnProfile::add_numbers(std::span<const Number> numbers, bool are_timest
     const double number = numbers[index];
     if (std::isnan(number)) continue;
     ++number_count_;
-    fraction_count_ += number != std::trunc(number);
-    minimum_ = std::min(minimum_, number);
-    maximum_ = std::max(maximum_, number);
-    if (std::abs(number) > kMaxJsonInteger && std::isfinite(number) && !are_timestamps) {
+    if (number < minimum_) [[unlikely]]
+      minimum_ = number;
+    if (number > maximum_) [[unlikely]]
+      maximum_ = number;
+    if (std::abs(number) <= kMaxJsonInteger) {
+      // Without SSE4.1, std::trunc is a function call.
+      fraction_count_ += static_cast<double>(static_cast<int64_t>(number)) != number;
+    } else if (std::isfinite(number) && !are_timestamps) {
       is_large_integer_.resize(row_count_ + index);
       is_large_integer_.push_back(true);
       continue;
