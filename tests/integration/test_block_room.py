@@ -40,18 +40,18 @@ class RoomCluster:
         self.job.pop("max_bins", None)
         self.size_bytes = json.loads(self.run_job("prepare", row_group_width=1)[0])["size_bytes"]
 
-    def restart_workers(self, disk_limit):
+    def restart_workers(self, disk_limit, *options):
         assert all(worker.stop_process() == 0 for worker in self.workers)
         self.workers = [
             self.deployment.start_worker(
-                "--data-directory", directory, "--cache-directory", directory, "--disk-limit", str(disk_limit)
+                "--data-directory", directory, "--cache-directory", directory, "--disk-limit", str(disk_limit), *options
             )
             for directory in self.directories
         ]
 
-    def limit_room(self, copy_count):
+    def limit_room(self, copy_count, *options):
         """Also empties the memory caches."""
-        self.restart_workers(int(copy_count * self.size_bytes / WORKER_COUNT))
+        self.restart_workers(int(copy_count * self.size_bytes / WORKER_COUNT), *options)
 
     def run_job(self, kind, **parameters):
         """Returns the result, the outcome's details and the report."""
@@ -86,7 +86,9 @@ def test_held_blocks_displace_the_copies_of_own_rows(create_cluster, is_local):
     summary, report = cluster.shuffle_blocks()
     assert summary["unstored_bytes"] == 0
     assert report["block_bytes_sent"] < 0.8 * cluster.size_bytes
-    cluster.limit_room(1.15)
+    # A thief reads shared files although the holder has the blocks. It does so once the holder lags by an eighth of the
+    # failure timeout, which is by default within the delays of a busy machine.
+    cluster.limit_room(1.15, "--failure-timeout", "120s")
     other_policy, _, report = cluster.run_job("train")
     assert other_policy == policy
     assert report["block_bytes_sent"] == 0
