@@ -6,13 +6,22 @@
 #include <array>
 #include <bit>
 #include <climits>
+#include <functional>
 #include <numeric>
-#include <optional>
 #include <utility>
 
 #include "encoding/scratch_buffer.h"
 #include "encoding/segment_encoding.h"
 #include "model/class_layout.h"
+
+#ifndef EXACTSPLIT_COUNTING_ROW_SEGMENTS_CONSTANTS
+#define EXACTSPLIT_COUNTING_ROW_SEGMENTS_CONSTANTS
+namespace exactsplit {
+// Among rows of one treatment, the key histogram index * kLabelCount + label identifies the segment. Each 16 keys cost
+// a shuffle for each vector of rows (journal/segment-keys.md).
+constexpr size_t kMaxSegmentKeyCount = 128;
+}  // namespace exactsplit
+#endif
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "counting/row_segments.cc"
@@ -51,8 +60,7 @@ HWY_INLINE ByteVector look_up_bytes([[maybe_unused]] std::span<const uint8_t> ta
 // Finds the segments of the counted rows, one chunk at a time.
 class SegmentFinder {
  public:
-  explicit SegmentFinder(const SegmentInput& input)
-      : input_(input), key_count_(input.table_indices.size() / input.class_count * kLabelCount) {
+  explicit SegmentFinder(const SegmentInput& input) : input_(input) {
     byte_indices_.fill(UINT8_MAX);
     has_byte_indices_ = input.histogram_indices.size() <= kByteValueCount && HWY_TARGET != HWY_SCALAR &&
                         input.table_indices.size() <= size_t{UINT8_MAX} * input.class_count;
@@ -77,99 +85,55 @@ class SegmentFinder {
     return count;
   }
 
-  // The same for a chunk of one treatment with few segments, none of which is listed, but appends to `tables`, and adds
-  // the rows to their segments' `entries`. Returns nothing for other rows.
-  std::optional<size_t> find_treatment_tables(Range rows, uint64_t* mask, uint16_t* tables, uint64_t* entries) {
-    if (!has_byte_indices_ || rows.size() != kChunkRowCount || key_count_ > kMaxKeyCount) return std::nullopt;
-    const uint8_t* const classes = &input_.row_classes[rows.begin];
-    if (!select_treatment(classes)) return std::nullopt;
-    find_histograms(rows.begin);
-    HWY_ALIGN std::array<uint16_t, kChunkRowCount> row_tables;
-    find_keys(classes, mask, row_tables.data());
-    size_t count = 0;
-    for (size_t key = 0; key < key_count_; ++key) {
-      const size_t key_row_count = count_key_rows(key);
-      entries[get_key_segment(key)] += key_row_count * kOneRow;
-      count += key_row_count;
-    }
-    if (count == kChunkRowCount) {
-      std::ranges::copy(row_tables, tables);
+  // The same, but appends the rows' keys, and may overwrite a vector after them. There are at most kMaxSegmentKeyCount
+  // keys.
+  size_t find_keys(Range rows, uint64_t* mask, uint8_t* keys) {
+    if (!has_byte_indices_ || rows.size() != kChunkRowCount) {
+      HWY_ALIGN std::array<uint32_t, kChunkRowCount + RowSelection::kPaddingCount> segments;
+      const size_t count = find_segments(rows, mask, segments.data());
+      for (size_t index = 0; index < count; ++index)
+        keys[index] = segments[index] / input_.class_count * kLabelCount + get_class_label(segments[index]);
       return count;
     }
+    find_histograms(rows.begin);
+    if (!convert_histograms_to_keys(&input_.row_classes[rows.begin], mask)) return compress_keys(mask, keys);
+    std::ranges::copy(chunk_, keys);
+    return kChunkRowCount;
+  }
+
+ private:
+  // Replaces the histogram indices in chunk_ by keys, and writes `mask`. Returns whether all rows are counted.
+  bool convert_histograms_to_keys(const uint8_t* classes, uint64_t* mask) {
+    static_assert(kLabelCount == 2 && std::endian::native == std::endian::little);
+    const auto uncounted = hn::Set(kByteTag, UINT8_MAX);
+    const auto class_count = hn::Set(kByteTag, input_.class_count);
+    for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(kByteTag)) {
+      const auto histograms = hn::Load(kByteTag, &chunk_[index]);
+      const auto row_classes = hn::LoadU(kByteTag, classes + index);
+      const auto is_counted = hn::And(hn::Ne(histograms, uncounted), hn::Lt(row_classes, class_count));
+      const auto labels = hn::And(row_classes, hn::Set(kByteTag, 1));
+      hn::Store(hn::Add(hn::Add(histograms, histograms), labels), kByteTag, &chunk_[index]);
+      hn::StoreMaskBits(kByteTag, is_counted, reinterpret_cast<uint8_t*>(mask) + index / CHAR_BIT);
+    }
+    return std::all_of(mask, mask + kChunkRowCount / kWordBits, [](uint64_t word) { return word == UINT64_MAX; });
+  }
+
+  size_t compress_keys(const uint64_t* mask, uint8_t* keys) const {
     const CompressTag<uint16_t> tag;
+    const hn::Rebind<uint8_t, decltype(tag)> byte_tag;
     constexpr size_t kLaneCount = hn::MaxLanes(CompressTag<uint16_t>());
+    uint8_t* end = keys;
     for (size_t first = 0; first < kChunkRowCount; first += kWordBits, ++mask) {
       uint64_t word = *mask;
       HWY_UNROLL(8)
       for (size_t lane = 0; lane < kWordBits; lane += kLaneCount, word >>= kLaneCount) {
         const uint64_t bits = word & ((uint64_t{1} << kLaneCount) - 1);
-        hn::StoreU(compress_lanes(tag, hn::Load(tag, &row_tables[first + lane]), bits), tag, tables);
-        tables += hwy::PopCount(bits);
+        const auto vector = hn::PromoteTo(tag, hn::Load(byte_tag, &chunk_[first + lane]));
+        hn::StoreU(hn::TruncateTo(byte_tag, compress_lanes(tag, vector, bits)), byte_tag, end);
+        end += hwy::PopCount(bits);
       }
     }
-    return count;
-  }
-
- private:
-  // Within one treatment, a row's key is histogram index * kLabelCount + label. Each key costs a comparison for each
-  // vector of rows, so more are slower than a scalar update of each row's entry (journal/short-steps.md).
-  static constexpr size_t kMaxKeyCount = 8;
-
-  [[nodiscard]] size_t get_key_segment(size_t key) const {
-    return key / kLabelCount * input_.class_count + get_class_index(treatment_, key % kLabelCount);
-  }
-
-  // Returns whether the chunk's unfiltered rows have one treatment, all of whose segments have tables.
-  bool select_treatment(const uint8_t* classes) {
-    const auto class_count = hn::Set(kByteTag, input_.class_count);
-    auto min_classes = class_count;
-    auto max_classes = hn::Zero(kByteTag);
-    for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(kByteTag)) {
-      const auto vector = hn::LoadU(kByteTag, classes + index);
-      min_classes = hn::Min(min_classes, vector);
-      max_classes = hn::Max(max_classes, hn::IfThenElseZero(hn::Lt(vector, class_count), vector));
-    }
-    const size_t treatment = get_class_treatment(hn::ReduceMax(kByteTag, max_classes));
-    if (get_class_treatment(hn::ReduceMin(kByteTag, min_classes)) != treatment) return false;
-    if (std::exchange(treatment_, treatment) == treatment) return has_key_tables_;
-    has_key_tables_ = true;
-    for (size_t key = 0; key < key_count_; ++key) {
-      const uint16_t table_index = input_.table_indices[get_key_segment(key)];
-      has_key_tables_ = has_key_tables_ && table_index != 0;
-      low_table_bytes_[key] = table_index & UINT8_MAX;
-      high_table_bytes_[key] = table_index >> CHAR_BIT;
-    }
-    return has_key_tables_;
-  }
-
-  // Replaces the histogram indices in chunk_ by keys, or by UINT8_MAX, and writes the table index of each counted row.
-  void find_keys(const uint8_t* classes, uint64_t* mask, uint16_t* row_tables) {
-    static_assert(kLabelCount == 2 && std::endian::native == std::endian::little);
-    const auto uncounted = hn::Set(kByteTag, UINT8_MAX);
-    const auto class_count = hn::Set(kByteTag, input_.class_count);
-    const auto first_class = hn::Set(kByteTag, count_classes(treatment_));
-    const std::span<const uint8_t> low_bytes(low_table_bytes_.data(), key_count_);
-    const std::span<const uint8_t> high_bytes(high_table_bytes_.data(), key_count_);
-    for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(kByteTag)) {
-      const auto histograms = hn::Load(kByteTag, &chunk_[index]);
-      const auto row_classes = hn::LoadU(kByteTag, classes + index);
-      const auto is_counted = hn::And(hn::Ne(histograms, uncounted), hn::Lt(row_classes, class_count));
-      const auto keys = hn::IfThenElse(
-          is_counted, hn::Add(hn::Add(histograms, histograms), hn::Sub(row_classes, first_class)), uncounted);
-      hn::Store(keys, kByteTag, &chunk_[index]);
-      hn::StoreMaskBits(kByteTag, is_counted, reinterpret_cast<uint8_t*>(mask) + index / CHAR_BIT);
-      hn::StoreInterleaved2(look_up_bytes(low_bytes, keys), look_up_bytes(high_bytes, keys), kByteTag,
-                            reinterpret_cast<uint8_t*>(row_tables + index));
-    }
-  }
-
-  [[nodiscard]] size_t count_key_rows(size_t key) const {
-    const auto keys = hn::Set(kByteTag, key);
-    auto counts = hn::Zero(kByteTag);
-    HWY_UNROLL(8)
-    for (size_t index = 0; index < kChunkRowCount; index += hn::Lanes(kByteTag))
-      counts = hn::Sub(counts, hn::VecFromMask(kByteTag, hn::Eq(hn::Load(kByteTag, &chunk_[index]), keys)));
-    return hn::ReduceSum(hn::ScalableTag<uint64_t>(), hn::SumsOf8(counts));
+    return end - keys;
   }
 
   [[nodiscard]] uint32_t get_node(size_t row) const {
@@ -225,11 +189,6 @@ class SegmentFinder {
   bool has_byte_indices_;
   HWY_ALIGN std::array<uint8_t, kByteValueCount> byte_indices_;  // histogram_indices, with UINT8_MAX if uncounted.
   HWY_ALIGN std::array<uint8_t, kChunkRowCount> chunk_;
-  size_t key_count_;
-  size_t treatment_ = SIZE_MAX;  // The three members below describe its keys.
-  bool has_key_tables_ = false;
-  std::array<uint8_t, kShuffleSize> low_table_bytes_{};
-  std::array<uint8_t, kShuffleSize> high_table_bytes_{};
 };
 
 // Writes the mask of the rows and the table index of each counted row, and returns their number. Each segment has four
@@ -245,11 +204,6 @@ size_t find_tables(const SegmentInput& input, size_t row_count, uint64_t* mask, 
   for (size_t row = 0; row < row_count; row += kChunkRowCount) {
     const Range rows{row, std::min(row + kChunkRowCount, row_count)};
     uint16_t* const chunk_tables = tables + position;
-    if (const std::optional<size_t> count =
-            finder.find_treatment_tables(rows, mask + row / kWordBits, chunk_tables, entries)) {
-      position += *count;
-      continue;
-    }
     const size_t count = finder.find_segments(rows, mask + row / kWordBits, segments.data());
     size_t index = 0;
     for (; index + copies.size() <= count; index += copies.size()) {
@@ -269,6 +223,53 @@ size_t find_tables(const SegmentInput& input, size_t row_count, uint64_t* mask, 
     position += count;
   }
   return position;
+}
+
+// Writes the mask of the rows and the key of each counted row, and returns their number.
+size_t find_keys(const SegmentInput& input, size_t row_count, uint64_t* mask, uint8_t* keys) {
+  SegmentFinder finder(input);
+  size_t position = 0;
+  for (size_t row = 0; row < row_count; row += kChunkRowCount) {
+    position +=
+        finder.find_keys({row, std::min(row + kChunkRowCount, row_count)}, mask + row / kWordBits, keys + position);
+  }
+  return position;
+}
+
+// Adds the number of occurrences of each key to `counts`.
+void count_keys(std::span<const uint8_t> keys, std::span<uint32_t> counts) {
+  // Each key costs a comparison for each vector, so more keys are slower than an increment for each row.
+  while (2 * counts.size() <= hn::Lanes(kByteTag) && keys.size() >= hn::Lanes(kByteTag)) {
+    const size_t size = std::min<size_t>(keys.size() / hn::Lanes(kByteTag), UINT8_MAX) * hn::Lanes(kByteTag);
+    for (size_t key = 0; key < counts.size(); ++key) {
+      const auto key_vector = hn::Set(kByteTag, key);
+      auto sums = hn::Zero(kByteTag);
+      HWY_UNROLL(4)
+      for (size_t index = 0; index < size; index += hn::Lanes(kByteTag))
+        sums = hn::Sub(sums, hn::VecFromMask(kByteTag, hn::Eq(hn::LoadU(kByteTag, &keys[index]), key_vector)));
+      counts[key] += hn::ReduceSum(hn::ScalableTag<uint64_t>(), hn::SumsOf8(sums));
+    }
+    keys = keys.subspan(size);
+  }
+  // With several copies, the increments of one key do not wait for each other.
+  std::array<std::array<uint32_t, kMaxSegmentKeyCount>, 4> copies{};
+  for (; keys.size() >= copies.size(); keys = keys.subspan(copies.size())) {
+    HWY_UNROLL(4)
+    for (size_t lane = 0; lane < copies.size(); ++lane) ++copies[lane][keys[lane]];
+  }
+  for (const uint8_t key : keys) ++counts[key];
+  for (const auto& copy : copies) std::ranges::transform(counts, copy, counts.begin(), std::plus());
+}
+
+// Writes key_offsets[key] for each of `keys`. `key_offsets` is padded to kMaxSegmentKeyCount.
+template <typename Offset>
+void look_up_offsets(std::span<const uint8_t> keys, std::span<const Offset> key_offsets, Offset* HWY_RESTRICT offsets) {
+  size_t index = 0;
+  if constexpr (sizeof(Offset) == 1 && HWY_TARGET != HWY_SCALAR) {
+    for (; index + hn::Lanes(kByteTag) <= keys.size(); index += hn::Lanes(kByteTag))
+      hn::StoreU(look_up_bytes(key_offsets, hn::LoadU(kByteTag, &keys[index])), kByteTag, offsets + index);
+  }
+  for (; index < keys.size(); ++index) offsets[index] = key_offsets[keys[index]];
 }
 
 // Returns the index of the first of `classes` that is below `class_count` and lacks `treatment`, or their number.
@@ -326,6 +327,8 @@ HWY_AFTER_NAMESPACE();
 namespace exactsplit {
 
 HWY_EXPORT(find_tables);
+HWY_EXPORT(find_keys);
+HWY_EXPORT(count_keys);
 HWY_EXPORT(find_other_treatment);
 HWY_EXPORT(count_mask_bits);
 HWY_EXPORT(describe_run);
@@ -370,31 +373,105 @@ std::vector<TableRun> split_rows_by_treatment(std::span<const uint8_t> classes, 
   return runs;
 }
 
-// Completes the `runs` of a block with its `mask` and `tables`, removes the empty ones, and returns the memory of their
-// offsets.
-std::unique_ptr<uint16_t[]> complete_runs(const uint64_t* mask, std::span<const uint16_t> tables,
-                                          std::vector<TableRun>& runs) {
-  size_t size_bytes = 0;
+using ListedSegments = std::vector<std::pair<uint32_t, uint32_t>>;
+
+// Sets the positions of the `runs` of a block from its `mask`, and removes the empty ones.
+void assign_run_positions(const uint64_t* mask, std::vector<TableRun>& runs) {
   for (size_t position = 0; TableRun& run : runs) {
     run.positions = {position, position + HWY_DYNAMIC_DISPATCH(count_mask_bits)(mask, run.rows)};
-    HWY_DYNAMIC_DISPATCH(describe_run)(tables.subspan(position, run.positions.size()), run);
     position = run.positions.end;
-    size_bytes += get_offset_bytes(run);
   }
   std::erase_if(runs, [](const TableRun& run) { return run.positions.empty(); });
+}
+
+// Returns the memory of the offsets of `runs`, which `write_run_offsets` fills for each run.
+template <typename Writer>
+std::unique_ptr<uint16_t[]> store_run_offsets(std::vector<TableRun>& runs, Writer write_run_offsets) {
+  size_t size_bytes = 0;
+  for (const TableRun& run : runs) size_bytes += get_offset_bytes(run);
   auto memory = std::make_unique_for_overwrite<uint16_t[]>(size_bytes / sizeof(uint16_t));
   auto* next = reinterpret_cast<std::byte*>(memory.get());
   for (TableRun& run : runs) {
     const auto store_offsets = [&]<typename Offset>(const Offset*& offsets) {
-      HWY_EXPORT_T(kWriteOffsets, write_offsets<Offset>);
-      HWY_DYNAMIC_DISPATCH_T(kWriteOffsets)
-      (tables.subspan(run.positions.begin, run.positions.size()), run.base_index, reinterpret_cast<Offset*>(next));
+      write_run_offsets(run, reinterpret_cast<Offset*>(next));
       offsets = reinterpret_cast<Offset*>(next);
     };
     std::visit(store_offsets, run.offsets);
     next += get_offset_bytes(run);
   }
   return memory;
+}
+
+template <typename Offset>
+void convert_tables_to_offsets(std::span<const uint16_t> tables, const TableRun& run, Offset* offsets) {
+  HWY_EXPORT_T(kWriteOffsets, write_offsets<Offset>);
+  HWY_DYNAMIC_DISPATCH_T(kWriteOffsets)(tables, run.base_index, offsets);
+}
+
+// The next two functions write the `mask`, the `counts` by segment and the `listed_rows` of a block, complete its
+// `runs`, and return the memory of their offsets. The first takes any rows.
+std::unique_ptr<uint16_t[]> select_by_tables(const SegmentInput& input, uint64_t* mask, std::span<uint32_t> counts,
+                                             ListedSegments& listed_rows, std::vector<TableRun>& runs) {
+  constexpr size_t kCopyCount = 4;
+  constexpr size_t kMaxCopiedSegmentCount = 1024;
+  const size_t copy_stride = counts.size() <= kMaxCopiedSegmentCount ? counts.size() : 0;
+  thread_local ScratchBuffer<uint64_t> entry_buffer;
+  thread_local ScratchBuffer<uint16_t> table_buffer;
+  const size_t copy_count = copy_stride == 0 ? 1 : kCopyCount;
+  const std::span<uint64_t> entries = entry_buffer.get_span(copy_count * counts.size());
+  for (size_t copy = 0; copy < copy_count; ++copy)
+    std::ranges::copy(input.table_indices, entries.data() + copy * copy_stride);
+  const std::span<uint16_t> tables = table_buffer.get_span(input.row_classes.size() + RowSelection::kPaddingCount);
+  HWY_DYNAMIC_DISPATCH(find_tables)
+  (input, input.row_classes.size(), mask, tables.data(), entries.data(), copy_stride, listed_rows);
+  for (size_t copy = 0; copy < copy_count; ++copy) {
+    for (size_t index = 0; index < counts.size(); ++index) counts[index] += entries[copy * copy_stride + index] >> 16;
+  }
+  assign_run_positions(mask, runs);
+  const auto get_tables = [&](const TableRun& run) {
+    return tables.subspan(run.positions.begin, run.positions.size());
+  };
+  for (TableRun& run : runs) HWY_DYNAMIC_DISPATCH(describe_run)(get_tables(run), run);
+  return store_run_offsets(
+      runs, [&](const TableRun& run, auto* offsets) { convert_tables_to_offsets(get_tables(run), run, offsets); });
+}
+
+size_t count_segment_keys(const SegmentInput& input) { return count_segments(input) / input.class_count * kLabelCount; }
+
+// Requires runs of one treatment each, and at most kMaxSegmentKeyCount keys. Only the keys are visited for each row.
+std::unique_ptr<uint16_t[]> select_by_keys(const SegmentInput& input, uint64_t* mask, std::span<uint32_t> counts,
+                                           ListedSegments& listed_rows, std::vector<TableRun>& runs) {
+  thread_local ScratchBuffer<uint8_t> key_buffer;
+  const std::span<uint8_t> keys = key_buffer.get_span(input.row_classes.size() + RowSelection::kPaddingCount);
+  HWY_DYNAMIC_DISPATCH(find_keys)(input, input.row_classes.size(), mask, keys.data());
+  assign_run_positions(mask, runs);
+  const size_t key_count = count_segment_keys(input);
+  const auto get_keys = [&](const TableRun& run) { return keys.subspan(run.positions.begin, run.positions.size()); };
+  const auto get_segment = [&](const TableRun& run, size_t key) {
+    return key / kLabelCount * input.class_count + get_class_index(run.treatment, key % kLabelCount);
+  };
+  std::array<uint16_t, kMaxSegmentKeyCount> tables{};
+  for (TableRun& run : runs) {
+    std::array<uint32_t, kMaxSegmentKeyCount> key_row_counts{};
+    HWY_DYNAMIC_DISPATCH(count_keys)(get_keys(run), std::span(key_row_counts).first(key_count));
+    size_t table_count = 0;
+    for (size_t key = 0; key < key_count; ++key) {
+      counts[get_segment(run, key)] += key_row_counts[key];
+      if (key_row_counts[key] > 0) tables[table_count++] = input.table_indices[get_segment(run, key)];
+    }
+    HWY_DYNAMIC_DISPATCH(describe_run)(std::span(tables).first(table_count), run);
+  }
+  return store_run_offsets(runs, [&]<typename Offset>(const TableRun& run, Offset* offsets) {
+    for (size_t key = 0; key < key_count; ++key) tables[key] = input.table_indices[get_segment(run, key)];
+    std::array<Offset, kMaxSegmentKeyCount> key_offsets{};
+    convert_tables_to_offsets(std::span(tables).first(key_count), run, key_offsets.data());
+    HWY_EXPORT_T(kLookUpOffsets, look_up_offsets<Offset>);
+    HWY_DYNAMIC_DISPATCH_T(kLookUpOffsets)(get_keys(run), std::span(key_offsets).first(key_count), offsets);
+    for (size_t index = 0; run.has_listed_rows && index < run.positions.size(); ++index) {
+      if (offsets[index] == 0)
+        listed_rows.emplace_back(run.positions.begin + index, get_segment(run, get_keys(run)[index]));
+    }
+  });
 }
 
 std::vector<Range> order_by_treatment(std::span<const TableRun> runs) {
@@ -454,28 +531,13 @@ size_t RowSegments::get_memory_size() const {
 }
 
 void RowSegments::select_block(const SegmentInput& input, size_t block_index) {
-  constexpr size_t kCopyCount = 4;
-  constexpr size_t kMaxCopiedSegmentCount = 1024;
-  const Range rows = get_block_rows(block_index);
-  const size_t segment_count = count_segments(input);
-  const size_t copy_stride = segment_count <= kMaxCopiedSegmentCount ? segment_count : 0;
-  thread_local ScratchBuffer<uint64_t> entry_buffer;
-  thread_local ScratchBuffer<uint16_t> table_buffer;
-  const size_t copy_count = copy_stride == 0 ? 1 : kCopyCount;
-  const std::span<uint64_t> entries = entry_buffer.get_span(copy_count * segment_count);
-  for (size_t copy = 0; copy < copy_count; ++copy)
-    std::ranges::copy(input.table_indices, entries.data() + copy * copy_stride);
-  const std::span<uint16_t> tables = table_buffer.get_span(rows.size() + RowSelection::kPaddingCount);
-  Block block{.counts = std::vector<uint32_t>(segment_count),
+  Block block{.counts = std::vector<uint32_t>(count_segments(input)),
               .runs = split_rows_by_treatment(input.row_classes, class_count_)};
-  uint64_t* const mask = &mask_[rows.begin / kWordBits];
-  const size_t count = HWY_DYNAMIC_DISPATCH(find_tables)(input, rows.size(), mask, tables.data(), entries.data(),
-                                                         copy_stride, block.listed_rows);
-  for (size_t copy = 0; copy < copy_count; ++copy) {
-    for (size_t index = 0; index < segment_count; ++index)
-      block.counts[index] += entries[copy * copy_stride + index] >> 16;
-  }
-  block_offsets_[block_index] = complete_runs(mask, tables.first(count), block.runs);
+  const bool has_keys = count_segment_keys(input) <= kMaxSegmentKeyCount &&
+                        std::ranges::count(block.runs, kMixedTreatments, &TableRun::treatment) == 0;
+  uint64_t* const mask = &mask_[get_block_rows(block_index).begin / kWordBits];
+  block_offsets_[block_index] =
+      (has_keys ? select_by_keys : select_by_tables)(input, mask, block.counts, block.listed_rows, block.runs);
   blocks_[block_index] = std::move(block);
 }
 
