@@ -66,7 +66,8 @@ HistogramCache::HistogramCache(const HistogramCacheInput& input)
       for (const uint32_t side : {0, 1}) add_digest(input.tree[parent_index].left_index + side);
       add_digest(parent_index);
     }
-    needs_lookup_ |= siblings.parent_index && input.tree[*siblings.parent_index].row_count >= min_parent_rows_;
+    for (const ScoredNode& parent : siblings.parents)
+      needs_lookup_ |= input.tree[parent.node_index].row_count >= min_parent_rows_;
   }
 }
 

@@ -115,12 +115,15 @@ void HistogramStep::pin_parents(const TileTask& task, TileLookup& lookup) {
   PartSet cached_parts = task.cached_parts;
   cached_parts.insert(lookup.parts);
   const TileWork work = parts.plan_work(cached_parts);
-  for (size_t offset = 0; offset < work.sibling_work.size(); ++offset) {
-    const std::optional<uint32_t> parent_index = get_sibling_sets(task.tile_index)[offset].parent_index;
-    if (!parent_index || work.sibling_work[offset].scored_nodes.empty()) continue;
-    for (size_t index = work.columns.begin; index < work.columns.end; ++index) {
-      const size_t part = parts.get_parent_part(index, offset);
-      if (!cached_parts.contains(part) && cache_.pin_parent(index, *parent_index)) lookup.parts.insert(part);
+  size_t parent_offset = 0;
+  for (size_t offset = 0; const SiblingSet& siblings : get_sibling_sets(task.tile_index)) {
+    const bool is_needed = !work.sibling_work[offset++].scored_nodes.empty();
+    for (const ScoredNode& parent : siblings.parents) {
+      for (size_t index = work.columns.begin; is_needed && index < work.columns.end; ++index) {
+        const size_t part = parts.get_parent_part(index, parent_offset);
+        if (!cached_parts.contains(part) && cache_.pin_parent(index, parent.node_index)) lookup.parts.insert(part);
+      }
+      ++parent_offset;
     }
   }
 }

@@ -31,7 +31,7 @@ class PassStep final : public HistogramStep {
                        .column_sums = options.column_sums,
                        .reuse = predict_reuse(input, options),
                        .is_first_pass = options.is_first_pass,
-                       .max_searched_depth = input.max_depth - 1}),
+                       .max_searched_depth = input.search.settings.tree->max_depth - 1}),
         input_{input.search, input.tree},
         options_(std::move(options)),
         thresholds_(input_.tree->size()) {}

@@ -35,7 +35,6 @@ struct PassInput {
   SearchInput search;
   TreePointer tree;
   std::vector<SiblingSet> sibling_sets;  // At least one.
-  uint32_t max_depth = 0;                // Of the tree that the pass grows.
 };
 
 struct PassOptions {

@@ -57,18 +57,18 @@ void TileFinalizer::add_counted_leaves(uint32_t column_index, const SiblingSet& 
     score_leaf(column_index, work, index);
   }
 
-  if (work.derived_leaf) {
-    const uint32_t node_index = siblings.leaves[*work.derived_leaf];
-    Leaf& leaf = leaves_[*work.derived_leaf];
+  for (const auto& [index, parent] : work.derived_leaves) {
+    const uint32_t node_index = siblings.leaves[index];
+    Leaf& leaf = leaves_[index];
     leaf.encoded = {};
-    if (has_sums) sum_leaves({0, siblings.leaves.size()});
-    workspace_->subtract_from_parent(cache_.get_parent(column_index, siblings.parent_index.value()));
+    if (has_sums) sum_leaves(parent.leaves);
+    workspace_->subtract_from_parent(cache_.get_parent(column_index, parent.node_index));
     if (has_sums) leaf.encoded = workspace_->serialize_summand(leaf.buffer);
     // A lookup repeats the subtraction of one sibling, which costs less than an encoding for every first search.
     const bool is_implied = !has_sums && cache_.should_keep(siblings.leaves[work.counted_leaves.front()]);
     if (cache_.is_future_parent(node_index) || (cache_.should_keep(node_index) && !is_implied))
       cache_.add_decoded(column_index, node_index, *workspace_, get_open_batch());
-    score_leaf(column_index, work, *work.derived_leaf);
+    score_leaf(column_index, work, index);
   }
 
   for (const ScoredNode& node : work.scored_nodes) {

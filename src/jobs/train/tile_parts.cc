@@ -6,25 +6,29 @@
 namespace exactsplit {
 
 SiblingWork plan_sibling_work(const Tree& tree, const SiblingSet& siblings, std::vector<ScoredNode> scored_nodes,
-                              bool has_parent) {
-  const auto count_leaf_rows = [&](uint32_t index) { return tree[siblings.leaves[index]].row_count; };
-  const auto indices = std::views::iota(0U, static_cast<uint32_t>(siblings.leaves.size()));
+                              std::span<const ScoredNode> parents) {
+  enum class LeafUse : uint8_t { kUnneeded, kCounted, kDerived };
+  const auto count_leaf_rows = [&](size_t index) { return tree[siblings.leaves[index]].row_count; };
+  std::vector<LeafUse> uses(siblings.leaves.size(), LeafUse::kUnneeded);
+  const auto get_uses = [&](Range leaves) { return std::span(uses).subspan(leaves.begin, leaves.size()); };
   SiblingWork work{.scored_nodes = std::move(scored_nodes)};
-  uint64_t unneeded_row_count = 0;
-  for (const uint32_t index : indices) {
-    const auto has_leaf = [=](const ScoredNode& node) { return node.leaves.begin <= index && index < node.leaves.end; };
-    if (std::ranges::any_of(work.scored_nodes, has_leaf)) {
-      work.counted_leaves.push_back(index);
-    } else {
-      unneeded_row_count += count_leaf_rows(index);
+  for (const ScoredNode& node : work.scored_nodes) std::ranges::fill(get_uses(node.leaves), LeafUse::kCounted);
+  for (const ScoredNode& parent : parents) {
+    if (std::ranges::count(get_uses(parent.leaves), LeafUse::kDerived) > 0) continue;
+    const auto indices = std::views::iota(parent.leaves.begin, parent.leaves.end);
+    uint64_t unneeded_row_count = 0;
+    for (const size_t index : indices) {
+      if (uses[index] == LeafUse::kUnneeded) unneeded_row_count += count_leaf_rows(index);
     }
+    const uint32_t largest = std::ranges::max(indices, {}, count_leaf_rows);
+    if (count_leaf_rows(largest) <= unneeded_row_count) continue;
+    std::ranges::fill(get_uses(parent.leaves), LeafUse::kCounted);
+    uses[largest] = LeafUse::kDerived;
+    work.derived_leaves.push_back({largest, parent});
   }
-  if (!has_parent || !siblings.parent_index) return work;
-  const uint32_t largest = std::ranges::max(indices, {}, count_leaf_rows);
-  if (count_leaf_rows(largest) <= unneeded_row_count) return work;
-  work.derived_leaf = largest;
-  work.counted_leaves.assign(indices.begin(), indices.end());
-  std::erase(work.counted_leaves, largest);
+  for (uint32_t index = 0; index < uses.size(); ++index) {
+    if (uses[index] == LeafUse::kCounted) work.counted_leaves.push_back(index);
+  }
   return work;
 }
 
@@ -34,7 +38,10 @@ TileParts::TileParts(const Tree& tree, Range columns, std::span<const SiblingSet
       sibling_sets_(sibling_sets),
       has_column_sums_(has_column_sums),
       column_part_count_(has_column_sums ? 1 : 0) {
-  for (const SiblingSet& siblings : sibling_sets) column_part_count_ += siblings.scored_nodes.size();
+  for (const SiblingSet& siblings : sibling_sets) {
+    column_part_count_ += siblings.scored_nodes.size();
+    parent_count_ += siblings.parents.size();
+  }
 }
 
 TileWork TileParts::plan_work(const PartSet& cached_parts) const {
@@ -51,6 +58,7 @@ TileWork TileParts::plan_work(const PartSet& cached_parts) const {
   work.has_column_sums =
       has_column_sums_ && !is_cached_in_all_columns([&](size_t index) { return get_column_sum_part(index); });
   size_t node_offset = 0;
+  size_t parent_offset = 0;
   for (const SiblingSet& siblings : sibling_sets_) {
     std::vector<ScoredNode> missing_nodes;
     for (const ScoredNode& node : siblings.scored_nodes) {
@@ -58,9 +66,13 @@ TileWork TileParts::plan_work(const PartSet& cached_parts) const {
         missing_nodes.push_back(node);
       ++node_offset;
     }
-    const bool has_parent =
-        is_cached_in_all_columns([&](size_t index) { return get_parent_part(index, work.sibling_work.size()); });
-    work.sibling_work.push_back(plan_sibling_work(tree_, siblings, std::move(missing_nodes), has_parent));
+    std::vector<ScoredNode> held_parents;
+    for (const ScoredNode& parent : siblings.parents) {
+      if (is_cached_in_all_columns([&](size_t index) { return get_parent_part(index, parent_offset); }))
+        held_parents.push_back(parent);
+      ++parent_offset;
+    }
+    work.sibling_work.push_back(plan_sibling_work(tree_, siblings, std::move(missing_nodes), held_parents));
   }
   // Column sums share the reads of some node.
   const auto is_idle = [](const SiblingWork& siblings) { return siblings.counted_leaves.empty(); };

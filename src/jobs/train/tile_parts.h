@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -21,21 +20,26 @@ struct ScoredNode {
 struct SiblingSet {
   std::vector<uint32_t> leaves;
   std::vector<ScoredNode> scored_nodes;
-  // Set if the leaves hold all rows of this node. An owner with its histogram derives the largest leaf.
-  std::optional<uint32_t> parent_index;
+  // The nodes that an earlier step may have counted, each after those below it. An owner with the histogram of one
+  // derives its largest leaf.
+  std::vector<ScoredNode> parents;
+};
+
+struct DerivedLeaf {
+  uint32_t leaf_index = 0;  // In SiblingSet::leaves.
+  ScoredNode parent;        // Its other leaves are counted.
 };
 
 // What remains to be done for one SiblingSet in each column of a tile.
 struct SiblingWork {
   std::vector<ScoredNode> scored_nodes;
-  // Indices in SiblingSet::leaves.
-  std::vector<uint32_t> counted_leaves;
-  std::optional<uint32_t> derived_leaf;
+  std::vector<uint32_t> counted_leaves;  // Ascending indices in SiblingSet::leaves.
+  std::vector<DerivedLeaf> derived_leaves;
 };
 
-// Returns the least work that yields `scored_nodes`, which are some of those of `siblings`.
+// Returns the least work that yields `scored_nodes` if the owner holds `parents`. Both are some of those of `siblings`.
 SiblingWork plan_sibling_work(const Tree& tree, const SiblingSet& siblings, std::vector<ScoredNode> scored_nodes,
-                              bool has_parent);
+                              std::span<const ScoredNode> parents);
 
 // What remains of a tile. It has at least one column and one counted leaf, unless the tile is finished.
 struct TileWork {
@@ -59,8 +63,9 @@ class TileParts {
   [[nodiscard]] size_t get_column_sum_part(size_t column_index) const {
     return get_first_node_part(column_index + 1) - 1;
   }
-  [[nodiscard]] size_t get_parent_part(size_t column_index, size_t set_offset) const {
-    return get_part_count() + (column_index - columns_.begin) * sibling_sets_.size() + set_offset;
+  // `parent_offset` counts the parents of all sets in order.
+  [[nodiscard]] size_t get_parent_part(size_t column_index, size_t parent_offset) const {
+    return get_part_count() + (column_index - columns_.begin) * parent_count_ + parent_offset;
   }
 
   // The result may repeat some of `cached_parts`, because all of its columns have the same nodes.
@@ -72,6 +77,7 @@ class TileParts {
   std::span<const SiblingSet> sibling_sets_;
   bool has_column_sums_;
   size_t column_part_count_;
+  size_t parent_count_ = 0;
 };
 
 }  // namespace exactsplit

@@ -210,6 +210,16 @@ void set_scan_positions(std::vector<HistogramTile>& tiles, ColumnSpan columns, b
   }
 }
 
+std::function<uint32_t(const ManifestColumn&)> create_feature_lookup(const JobContext& context) {
+  const std::span<const std::string> names = context.job->settings.features;
+  std::vector<uint32_t> feature_indices(names.size());  // By name index.
+  for (uint32_t index = 0; const uint32_t name_index : context.dataset->sort_by_storage_order(names))
+    feature_indices[name_index] = index++;
+  return [names, feature_indices = std::move(feature_indices)](const ManifestColumn& column) {
+    return feature_indices.at(std::ranges::lower_bound(names, column.name) - names.begin());
+  };
+}
+
 }  // namespace
 
 TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass) {
@@ -224,7 +234,8 @@ TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass
                                    const ManifestColumn& column) { return dataset->get_column_group(column.name); },
           .state_bytes_per_row = kShardStateBytesPerRow + (context.job->settings.sums ? kSumStateBytesPerRow : 0),
           .has_adjacent_groups = context.dataset->is_remote(),
-          .has_sums = context.job->settings.sums.has_value()};
+          .has_sums = context.job->settings.sums.has_value(),
+          .find_feature_index = context.cluster.row_group_width > 1 ? create_feature_lookup(context) : nullptr};
 }
 
 uint32_t find_max_bin_count(ColumnSpan columns) {
@@ -261,15 +272,18 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan col
   const std::vector<NodeSetBatch> batches = batch_node_sets(input, columns, node_sets, limits);
   std::vector<HistogramTile> tiles;
   const std::vector<OwnerGroup> groups = list_owner_groups(input, columns, limits.group_column_count);
-  for (uint32_t group_index = 0; group_index < groups.size(); ++group_index) {
-    const auto [group_begin, group_end] = groups[group_index].columns;
+  // A pass then finds the histograms that its guess has left with the owners (journal/guess-histograms.md).
+  const bool has_owner_by_feature =
+      input.has_fixed_owners && input.find_feature_index && limits.group_column_count == 1;
+  for (uint32_t next_index = 0; const OwnerGroup& group : groups) {
+    const auto [group_begin, group_end] = group.columns;
+    const uint32_t group_index = has_owner_by_feature ? input.find_feature_index(*columns[group_begin]) : next_index++;
     for (const NodeSetBatch& batch : batches) {
       for (uint64_t index = group_begin; index < group_end; ++index) {
         const uint64_t column_bytes = estimate_partial_bytes(input, columns[index]->get_bin_count(), batch.size);
         if (index == group_begin || tiles.back().layout.partial_bytes + column_bytes > limits.partial_bytes) {
-          tiles.push_back({{index, index},
-                           batch.node_sets,
-                           {.group_index = group_index, .column_group = groups[group_index].column_group}});
+          tiles.push_back(
+              {{index, index}, batch.node_sets, {.group_index = group_index, .column_group = group.column_group}});
         }
         ++tiles.back().columns.end;
         tiles.back().layout.partial_bytes += column_bytes;

@@ -39,6 +39,7 @@ struct TilePlanInput {
   uint64_t state_bytes_per_row = kShardStateBytesPerRow;
   bool has_adjacent_groups = false;  // Each holder has one run of column groups.
   bool has_sums = false;
+  std::function<uint32_t(const ManifestColumn&)> find_feature_index;  // In storage order. May be empty.
 };
 
 TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass);
@@ -50,9 +51,10 @@ uint32_t find_max_bin_count(ColumnSpan columns);
 std::vector<uint32_t> predict_holders(const TilePlanInput& input, ColumnSpan columns);
 
 // Cuts `columns` x `node_sets` into tiles (journal/tile-shape.md). All columns share the same batches of node sets, and
-// with fixed owners a column's group_index does not depend on `node_sets`. A tile's columns are in one column group if
-// the job has row groups, except that each member counts its own rows of a few columns without fixed owners. A tile
-// exceeds the size limit only if it has one column and one node set.
+// with fixed owners a column's group_index does not depend on `node_sets`. Nor does it depend on the other columns if
+// row groups count one column a tile. A tile's columns are in one column group if the job has row groups, except that
+// each member counts its own rows of a few columns without fixed owners. A tile exceeds the size limit only if it has
+// one column and one node set.
 std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
                                       std::span<const NodeSetSize> node_sets);
 

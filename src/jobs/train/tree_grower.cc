@@ -41,10 +41,14 @@ void TreeGrower::add_subtree(const Tree& guess, uint32_t node_index, SiblingSet&
   const TreeNode& node = guess[node_index];
   const bool has_search = is_searched(node);
   const size_t search_index = siblings.scored_nodes.size();
-  if (has_search) siblings.scored_nodes.push_back({node_index, {siblings.leaves.size()}});
+  const size_t first_leaf = siblings.leaves.size();
+  if (has_search) siblings.scored_nodes.push_back({node_index, {first_leaf}});
   if (node.split) {
     add_subtree(guess, node.left_index, siblings);
     add_subtree(guess, node.left_index + 1, siblings);
+    // The guess has counted this node in its candidates (journal/guess-histograms.md).
+    if (const Range leaves{first_leaf, siblings.leaves.size()}; leaves.size() == 2)
+      siblings.parents.push_back({node_index, leaves});
   } else {
     siblings.leaves.push_back(node_index);
   }
@@ -63,15 +67,16 @@ std::vector<SiblingSet> TreeGrower::list_sibling_sets(const Tree& guess) const {
     if (std::exchange(previous_parent_index, parent_index) == parent_index) continue;
     const TreeNode& parent = guess[parent_index];
     SiblingSet& siblings = sibling_sets.emplace_back();
-    siblings.parent_index = parent_index;
+    bool has_all_rows = true;
     for (const uint32_t index : {parent.left_index, parent.left_index + 1}) {
       // Only in the first pass below fixed splits can a sibling have a split.
       if ((*tree_)[index].split) {
-        siblings.parent_index.reset();
+        has_all_rows = false;
       } else {
         add_subtree(guess, index, siblings);
       }
     }
+    if (has_all_rows) siblings.parents.push_back({parent_index, {0, siblings.leaves.size()}});
   }
   return sibling_sets;
 }
@@ -86,15 +91,16 @@ void TreeGrower::add_unsearched_roots(std::vector<SiblingSet>& sibling_sets) con
 uint64_t TreeGrower::count_pass_rows(const Tree& guess, std::span<const SiblingSet> sibling_sets) const {
   const std::vector<uint32_t> previous_indices = guess_ ? guess_->map_nodes(*tree_) : std::vector<uint32_t>();
   const uint64_t min_parent_rows = compute_min_parent_rows(search_.settings, search_.features);
+  const auto was_previous_leaf = [&](const ScoredNode& parent) {
+    if (parent.node_index >= previous_indices.size() || !(*tree_)[parent.node_index].split) return false;
+    const TreeNode& counted = (*guess_)[previous_indices[parent.node_index]];
+    return counted.id == guess[parent.node_index].id && !counted.split && counted.row_count >= min_parent_rows;
+  };
   uint64_t row_count = 0;
   for (const SiblingSet& siblings : sibling_sets) {
-    bool has_parent = false;
-    if (guess_ && siblings.parent_index) {
-      const TreeNode& counted = (*guess_)[previous_indices[*siblings.parent_index]];
-      has_parent =
-          counted.id == guess[*siblings.parent_index].id && !counted.split && counted.row_count >= min_parent_rows;
-    }
-    for (const uint32_t index : plan_sibling_work(guess, siblings, siblings.scored_nodes, has_parent).counted_leaves)
+    std::vector<ScoredNode> parents;
+    std::ranges::copy_if(siblings.parents, std::back_inserter(parents), was_previous_leaf);
+    for (const uint32_t index : plan_sibling_work(guess, siblings, siblings.scored_nodes, parents).counted_leaves)
       row_count += guess[siblings.leaves[index]].row_count;
   }
   return row_count;
@@ -106,7 +112,7 @@ std::unique_ptr<Step> TreeGrower::create_pass(TreePointer guess, PassOptions opt
   counted_row_count_ = count_pass_rows(*guess, sibling_sets);
   guess_ = std::move(guess);
   runner_up_count_ = options.runner_up_count;
-  return create_pass_step({search_, guess_, std::move(sibling_sets), max_depth_}, std::move(options));
+  return create_pass_step({search_, guess_, std::move(sibling_sets)}, std::move(options));
 }
 
 LeafSplit TreeGrower::convert_split(uint32_t node_index, Split split) const {

@@ -35,6 +35,36 @@ INSTANTIATE_TEST_SUITE_P(, SpeculationTest,
                          testing::Values("euclidean", "chi_squared", "gini", "delta_delta_p", "auto"),
                          [](const auto& parameter) { return parameter.param; });
 
+// With few features each tile has one column, and one worker owns the tiles of both the guess and the pass.
+TEST(GuessedPassTest, DerivesLeavesOfCandidatesFromHistogramsOfGuess) {
+  const auto amount_patch = R"({"label": null, "payoffs": null, "cutoffs": null,
+                                "outcome": {"column": "risk_score", "resolution": 1}})"_json;
+  for (const nlohmann::json& patch : {nlohmann::json::object(), amount_patch}) {
+    for (const uint32_t max_depth : {2, 3, 6}) {
+      nlohmann::json job = create_synthetic_job(20'000, 12);
+      job.merge_patch({{"format", 2}, {"tree", {{"criterion", "euclidean"}, {"max_depth", max_depth}}}});
+      job.merge_patch(patch);
+      const JobOutput expected =
+          SimulatedCluster().start_job(job, "train", {{"speculation", false}}).run_to_completion();
+      for (const bool reuses_histograms : {false, true}) {
+        SCOPED_TRACE(fmt::format("max_depth={} reuses_histograms={} {}", max_depth, reuses_histograms, patch.dump()));
+        SimulatedCluster cluster({.driver = {.shard_count = 3, .thread_count = 4, .repeat_probability = 0.5}});
+        ProgramDriver& driver =
+            cluster.start_job(job, "train", {{"speculation", true}, {"reuse_histograms", reuses_histograms}});
+        uint64_t earlier_tile_count = 0;
+        do {
+          earlier_tile_count = driver.get_stateful_tile_count();
+          ASSERT_TRUE(driver.run_step());
+        } while (driver.get_layouts().back().phase != "level 0");
+        EXPECT_GT(driver.get_stateful_tile_count(), earlier_tile_count);
+        const JobOutput output = driver.run_to_completion();
+        EXPECT_EQ(output.result, expected.result);
+        EXPECT_EQ(output.details, expected.details);
+      }
+    }
+  }
+}
+
 std::vector<RowRange> sample_equal_files(uint64_t file_count, uint64_t file_row_count, uint32_t worker_count) {
   std::vector<InputFile> files;
   std::vector<RowRange> file_rows;

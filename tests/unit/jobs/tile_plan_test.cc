@@ -52,6 +52,24 @@ TEST_F(TilePlanTest, CountsFewColumnsByRowsUnlessTheirOwnersAreFixed) {
   EXPECT_EQ(find_column_group(23), 7);
 }
 
+TEST_F(TilePlanTest, GivesCandidateTheOwnerOfItsPassTileInLargeRowGroups) {
+  input_.cluster = {.worker_count = 44, .row_group_width = 22};
+  input_.input_row_count = 350'000'000;
+  const std::vector<ManifestColumn> features(40, column_);
+  input_.find_feature_index = [&](const ManifestColumn& column) { return &column - features.data(); };
+  input_.find_column_group = [&](const ManifestColumn& column) { return input_.find_feature_index(column) / 8; };
+  const auto find_group_key = [&](const std::vector<const ManifestColumn*>& columns, size_t column_index) {
+    const std::vector<HistogramTile> tiles =
+        plan_tiles(input_, columns, std::vector{NodeSetSize{2, input_.input_row_count}});
+    return std::ranges::find(tiles, Range{column_index, column_index + 1}, &HistogramTile::columns)
+        ->layout.get_group_key();
+  };
+  std::vector<const ManifestColumn*> all_columns(features.size());
+  std::ranges::transform(features, all_columns.begin(), [](const ManifestColumn& column) { return &column; });
+  EXPECT_EQ(find_group_key({&features[3], &features[29]}, 1), find_group_key(all_columns, 29));
+  EXPECT_NE(find_group_key(all_columns, 28), find_group_key(all_columns, 29));
+}
+
 TEST_F(TilePlanTest, PredictsHoldersThatTakeTurnsOrHaveRuns) {
   const auto list_holders = [this] {
     input_.find_column_group = [index = 0](const ManifestColumn&) mutable { return 10 + index++ / 2 * 3; };
