@@ -155,7 +155,6 @@ def test_first_pass_selects_candidates_when_sample_shows_no_effect(tmp_path, wor
     ("effects", "value_count", "copy_count", "expected_phases"),
     [
         pytest.param((0.4, 0.2, 0.1), 8, 0, ["level 0", "guess", "level 1"], id="strong effects"),
-        pytest.param((0.1, 0.038, 0), 8, 0, ["level 0", "guess", "level 1", "level 3"], id="weak second level"),
         pytest.param((0, 0, 0), 8, 0, ALL_LEVELS, id="noise"),
         pytest.param((0.4, 0.2, 0.1), 2000, 0, ALL_LEVELS, id="few rows for each bin"),
         pytest.param((0.4, 0.2, 0.1), 8, 100, ALL_LEVELS, id="more effects than candidates"),
@@ -167,12 +166,7 @@ def test_job_without_sample_guesses_from_first_pass(
     random = np.random.default_rng(0)
     matrix = random.integers(value_count, size=(400, ROW_COUNT), dtype=np.int16)
     matrix[3 : 3 + copy_count] = matrix[0]
-    rates = 0.2 + np.array(effects) @ (matrix[:3] >= value_count // 2)
-    # Each rate is met exactly, so that the weak splits have 0.8 to 0.9 of the gain that noise can explain.
-    labels = np.zeros(ROW_COUNT, np.int8)
-    for rate in np.unique(rates):
-        rows = np.flatnonzero(rates == rate)
-        labels[rows[: round(rate * len(rows))]] = 1
+    labels = (random.random(ROW_COUNT) < 0.2 + np.array(effects) @ (matrix[:3] >= value_count // 2)).astype(np.int8)
     columns = {f"x{index}": values for index, values in enumerate(matrix)}
     job = {
         "input": {"paths": [str(tmp_path / "data")]},

@@ -22,9 +22,6 @@ constexpr uint64_t kRowReadsPerTableCell = 8;
 constexpr uint32_t kMaxLevelCount = 5;
 // A feature outside the candidates often wins where the guessed split has less than this compute_significance.
 constexpr double kMinReliableSignificance = 2;
-// Exact gains also rank the weak features, which mostly win in the first level that noise could explain. A split with
-// less than this compute_significance loses to the noise of the other features.
-constexpr double kMinLastLevelSignificance = 0.5;
 // Bounds the time that wrong guesses waste.
 constexpr uint32_t kMaxGuessCount = 3;
 
@@ -49,13 +46,11 @@ TreeGuesser::TreeGuesser(const SearchInput& search, const TreeGrower& grower, Sp
   }
 }
 
-bool TreeGuesser::is_predictable(const Tree& tree, std::span<const uint32_t> split_nodes,
-                                 double min_significance) const {
+bool TreeGuesser::is_predictable(const Tree& tree, std::span<const uint32_t> split_nodes) const {
   if (is_forced_) return !split_nodes.empty();
   // Below splits that noise can explain, any feature may win.
-  return has_majority(tree, split_nodes, [&](uint32_t index) {
-    return is_split_significant(search_.strata, tree, index, min_significance);
-  });
+  return has_majority(tree, split_nodes,
+                      [&](uint32_t index) { return is_split_significant(search_.strata, tree, index, 1); });
 }
 
 bool TreeGuesser::is_guess_doubtful() const {
@@ -144,10 +139,8 @@ void TreeGuesser::apply_decision(const ResultEntries& decision) {
   if (sample_ranking_) return apply_sample(decision);
   const std::vector<uint32_t> split_nodes = candidate_grower_->apply_decision(decision);
   const TreePointer tree = candidate_grower_->get_tree();
-  const double min_significance = has_exact_candidates_ ? kMinLastLevelSignificance : 1;
-  if (!is_predictable(*tree, split_nodes, min_significance) || !fits_in_tile(*tree)) return candidate_grower_.reset();
+  if (!is_predictable(*tree, split_nodes) || !fits_in_tile(*tree)) return candidate_grower_.reset();
   guess_ = tree;
-  if (!is_predictable(*tree, split_nodes)) return candidate_grower_.reset();
   ++guessed_level_count_;
   if (!deeper_candidates_.empty())
     start_search(std::exchange(deeper_candidates_, {}), tree, candidate_grower_->get_frontier());
@@ -173,7 +166,6 @@ void TreeGuesser::observe_pass(const ResultEntries& decision) {
   // Without a sample, passes are so short that only a guess of several right levels repays its steps.
   if (!has_sample_ && !has_majority(*guess, refuted_nodes, std::bind_front(&FeatureRanking::is_selective, &ranking)))
     return;
-  has_exact_candidates_ = true;
   start_guess(select_candidates(ranking, *guess, refuted_nodes, get_end_depth()));
 }
 

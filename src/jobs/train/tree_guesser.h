@@ -37,8 +37,7 @@ class TreeGuesser {
   void observe_pass(const ResultEntries& decision);
 
  private:
-  [[nodiscard]] bool is_predictable(const Tree& tree, std::span<const uint32_t> split_nodes,
-                                    double min_significance = 1) const;
+  [[nodiscard]] bool is_predictable(const Tree& tree, std::span<const uint32_t> split_nodes) const;
   [[nodiscard]] bool fits_in_tile(const Tree& guess) const;
   // Returns the depth of the leaves of the next guess, below the shallowest nodes of the frontier.
   [[nodiscard]] uint32_t get_end_depth() const;
@@ -57,7 +56,6 @@ class TreeGuesser {
   std::optional<SampleRanking> sample_ranking_;  // Until the sample's decision is applied.
   std::vector<const ManifestColumn*> candidates_;
   std::vector<uint32_t> deeper_candidates_;  // They replace candidates_ after the first level, unless they are none.
-  bool has_exact_candidates_ = false;        // A pass has selected them, and not the sample.
   std::optional<TreeGrower> candidate_grower_;
   TreePointer guess_;
   uint32_t guessed_level_count_ = 0;
