@@ -31,6 +31,8 @@ Refusals of 20 tables with 6,000 evaluated rows:
 
 `evaluate` on half of 1,000,000 rows with 30 floats takes 0.92 to 1.00 CPU seconds instead of 0.79 to 0.81, in three alternating runs with two threads on a busy machine.
 
+On 100 floats that was 1.4x, until [the vector scan selected the fractions](cost-of-release-0.7.0.md).
+
 ## What stays open
 
 Digits that follow random decimals, as in `4821.57000123`, are merged again. Each further position would need its own histogram.

@@ -86,7 +86,7 @@ A review of that release's documents and history numbered 115 known bugs, K1 to 
 | K79 | open | No run at full size from files, or on 600 machines |
 | K80 | fixed in part | The README now lists the wrong answers first. The figure for churn is unchanged |
 | K81 | open | The speed targets were not measured again |
-| K82 | open | Not measured again |
+| K82 | open | Profiled again, with one gain of 4% for texts and a failed attempt at the byte check: cost-of-release-0.7.0.md |
 | K83 | outside the promises | By reading. docs/audit.md promises the bytes on a later release for a bundle, or for a job that names `format` and `input.reader_version`. Fixed defaults would keep wrong readings for all new jobs |
 | K84 | outside the promises | By reading. The bound covers jobs for which workers have memory, after faults stop. The tester's script did not reproduce it on 0.6.0, and `test_backlog_on_slow_store_resumes_within_recovery_bound` passes. Not tested above 200 workers |
 | K85 | outside the promises | The job is refused, the message counts all such rows and says that the list is cut (`ValidationTest.ListsFirst100ValuesInByteOrderWithExactCounts`). Filtered rows enter no count, and a filter is the documented remedy. Same entry |
