@@ -9,6 +9,10 @@ read 49.6 MB of input and wrote 18.5 MB of further blocks.
 unpruned stripe, as it does for a stripe that a shard cuts. The counting order is stable, so that of the kept rows is a subsequence of the block's. Poll replies count those blocks too.
 The search now reads 1.0 MB and writes no block.
 
+**A regression of that fix.** Another tester kept 730 partitions of 500 rows that lay between large ones. Each became a stripe, so a search took 4 times the CPU time, and `prepare --output` wrote 9,490 objects
+instead of 41. That is about 2.5 µs for each block and pass, the time of 4,000 rows. So a job groups its kept files anew, as before, if its stripes would average under 8,192 rows and be over twice as many
+(`test_filter_groups_small_partitions_that_lie_between_large_ones`). Such a selective filter still misses the blocks of an unfiltered `prepare`.
+
 | Rejected | Reason |
 |---|---|
 | A stripe for each partition, however small | Every search, also without a filter, would pay a lookup for each partition and column, and lose the counting order |

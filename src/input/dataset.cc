@@ -273,6 +273,7 @@ class Dataset::Implementation {
       }
       return compute_identity(files, slices).digest;
     });
+    if (StripeMap regrouped(inventory_->files); stripes_->is_fragmented(regrouped)) stripes_ = std::move(regrouped);
   }
 
   [[nodiscard]] RowIdentity compute_identity(PinnedFiles& files, std::span<const FileSlice> slices) const {

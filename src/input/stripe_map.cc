@@ -101,6 +101,14 @@ StripeMap::StripeMap(std::span<const InputFile> files, const std::vector<bool>& 
   }
 }
 
+bool StripeMap::is_fragmented(const StripeMap& alternative) const {
+  // A block's lookup takes about as long as counting half of these rows (journal/bugs/pruned-stripes.md).
+  constexpr uint64_t kMinMeanRowCount = uint64_t{1} << 13;
+  const size_t group_count = group_bounds_.size() - 1;
+  return group_bounds_.back() < kMinMeanRowCount * group_count &&
+         group_count > 2 * (alternative.group_bounds_.size() - 1);
+}
+
 const UnprunedStripe* StripeMap::find_unpruned_stripe(RowRange stripe) const {
   const auto entry = unpruned_stripes_.find(stripe.begin);
   return entry == unpruned_stripes_.end() ? nullptr : &entry->second;

@@ -37,6 +37,10 @@ class StripeMap {
   StripeMap(std::span<const InputFile> files, const std::vector<bool>& is_pruned,
             const std::function<std::string(Range)>& identify_files);
 
+  // Returns whether these stripes are so small that a search is much faster with `alternative`, which has the same
+  // rows.
+  [[nodiscard]] bool is_fragmented(const StripeMap& alternative) const;
+
   // Returns the stripe of `row`, which is less than the row count.
   [[nodiscard]] RowRange find_stripe(uint64_t row) const;
   // Returns null unless `stripe`, a result of find_stripe, has lost rows by pruning.

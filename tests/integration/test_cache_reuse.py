@@ -82,6 +82,21 @@ def test_filter_on_small_partitions_uses_blocks_of_all_partitions(tmp_path, row_
             assert check_job(cluster, job_path) < 0.1 * len(days) / 21
 
 
+def test_filter_groups_small_partitions_that_lie_between_large_ones(tmp_path):
+    """The same files get the same blocks by a filter as by their paths."""
+    for day in range(6):
+        write_file(tmp_path / f"data/day={day}/size=large/a.parquet", day, STRIPE_ROWS)
+        write_file(tmp_path / f"data/day={day}/size=small/a.parquet", 100 + day, 500)
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        job_path = freeze_job(cluster, tmp_path)
+        job = json.loads(job_path.read_text())
+        job_path.write_text(json.dumps(job | {"input": {"paths": ["data/*/size=small/a.parquet"]}}))
+        run_command("prepare", job_path, *cluster.arguments)
+        job["input"]["filter"] = [{"column": "size", "op": "==", "value": "small"}]
+        job_path.write_text(json.dumps(job))
+        assert check_job(cluster, job_path) < 0.1 * 500 / STRIPE_ROWS
+
+
 @mark_open_bug("small files share a stripe, whose blocks are replaced together")
 def test_job_reads_only_changed_small_file(tmp_path):
     paths = [tmp_path / f"data/{index}.parquet" for index in range(10)]
