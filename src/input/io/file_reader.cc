@@ -96,6 +96,8 @@ class PosixFileReader final : public FileReader {
   }
 
   [[nodiscard]] size_t get_efficient_read_size() const override { return has_read_directly_ ? size_t{1} << 20 : 0; }
+  // On a virtual machine, each request costs exits to the host (journal/first-pass.md).
+  [[nodiscard]] size_t get_merged_read_size() const override { return size_t{4} << 20; }
   [[nodiscard]] bool is_in_memory() const override {
     if (const auto now = std::chrono::steady_clock::now(); now >= next_sample_time_.load()) {
       const FileOperationScope scope(get_uri());

@@ -2,7 +2,9 @@
 
 #include <random>
 
+#include "common/file.h"
 #include "unit/input/input_fixture.h"
+#include "unit/temporary_directory.h"
 #include "unit/wait_until.h"
 
 namespace exactsplit {
@@ -104,6 +106,23 @@ TEST_F(ReadPipelineTest, MergesUpToTheSizeThatTheReaderPrefers) {
   plan_columns(1);
   consume_all_reads(TaskRunner());
   EXPECT_EQ(counters_->request_count, kGroupCount * kColumnCount / 10);
+}
+
+TEST_F(ReadPipelineTest, MergesFourMebibytesOfLocalFile) {
+  constexpr size_t kExtentCount = 8;
+  create_pipeline(uint64_t{1} << 30);
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "input";
+  replace_file(path, content_);
+  const InputStorage storage;
+  const std::shared_ptr<FileReader> reader = open_file(path, fetch_file_status(path, storage), storage);
+  reader->set_counters(counters_);
+  for (uint64_t index = 0; index < kExtentCount; ++index) {
+    extents_.push_back({{reader, {index * kMebibyte, (index + 1) * kMebibyte}}});
+    reads_.push_back(pipeline_->plan_read(extents_.back()));
+  }
+  consume_all_reads(TaskRunner());
+  EXPECT_EQ(counters_->request_count, kExtentCount / 4);
 }
 
 TEST_F(ReadPipelineTest, MergesFewerColumnsWhenMemoryIsShort) {
