@@ -7,10 +7,12 @@
 #include <mutex>
 #include <string>
 #include <unordered_set>
+#include <utility>
 
 #include "blocks/block_archive.h"
 #include "blocks/block_store.h"
 #include "common/hash.h"
+#include "input/io/read_statistics.h"
 #include "input/paths/file_uri.h"
 
 namespace exactsplit {
@@ -90,6 +92,19 @@ struct JobBlocks::Implementation {
     return memory == BlockMemory::kKeep && !is_last_use ? cache.keep_buffer(get_cache_key(key), content) : content;
   }
 
+  // Returns kKeep or kBypass for a block that the store has.
+  BlockMemory resolve_memory(const BlockKey& key, uint64_t size_bytes, BlockMemory memory, bool is_new) {
+    if (memory != BlockMemory::kKeepIfCheaper) return memory;
+    // A thread's first call may include the waits of earlier jobs.
+    thread_local std::pair<Clock::time_point, double> previous_call;
+    const double total_seconds = InputWaitScope::get_thread_seconds();
+    const auto [job_time, previous_seconds] = std::exchange(previous_call, {start_time, total_seconds});
+    // A read through the page cache needs new pages too.
+    if (!page_budget || !is_persistent() || store->is_block_buffered(key)) return BlockMemory::kKeep;
+    const double wait_seconds = job_time == start_time ? total_seconds - previous_seconds : 0;
+    return page_budget->should_keep_block(size_bytes, wait_seconds, is_new) ? BlockMemory::kKeep : BlockMemory::kBypass;
+  }
+
   // Also repeats a write that was omitted, or whose block was evicted.
   SharedBuffer find_in_cache(const BlockKey& key) {
     SharedBuffer content = cache.find_buffer(get_cache_key(key));
@@ -118,7 +133,7 @@ struct JobBlocks::Implementation {
     SharedBuffer content = store != nullptr ? store->read_block(usage, key, cache) : nullptr;
     // A temporary worker repays the page faults of a second copy in memory only if its job makes further passes.
     if (!content || (store->is_temporary() && store->is_block_buffered(key) && mark_block_read(key))) return content;
-    return keep_block(key, content, memory);
+    return keep_block(key, content, resolve_memory(key, content->size(), memory, /*is_new=*/false));
   }
 
   // Returns whether this is the job's first call with `key`.
@@ -168,6 +183,7 @@ struct JobBlocks::Implementation {
   InputLabel label;
   bool has_other_holders = false;
   BlockUsage usage;
+  std::optional<PageFaultBudget> page_budget;
   std::mutex new_keys_mutex;
   std::unordered_set<uint64_t> new_key_checksums;  // Of the blocks that a preparation has inserted in any step.
   std::mutex read_keys_mutex;
@@ -195,6 +211,7 @@ void JobBlocks::configure_job(const BlockJobOptions& options) {
     job.label = create_input_label(options.input_paths);
     job.usage.is_preparation = options.is_preparation;
     job.usage.can_rebuild_blocks = !options.is_preparation && std::ranges::none_of(options.input_paths, is_local_uri);
+    if (options.prefault_page) job.page_budget.emplace(options.prefault_page, options.run_when_idle);
     job.has_other_holders = options.is_preparation && options.has_other_holders;
     if (job.store != nullptr) job.store->set_surplus_groups(job.usage, options.surplus_groups);
     if (!options.archive_uri.empty()) open_archive(options.archive_uri);
@@ -235,11 +252,15 @@ std::vector<RecordedBlock> JobBlocks::record_blocks(bool keeps_contents, const s
 SharedBuffer JobBlocks::insert_block(const BlockKey& key, Buffer content, BlockMemory memory) {
   Implementation& job = *implementation_;
   if (job.worker_store != nullptr && !job.usage.is_preparation) job.worker_store->record_cached_block(key);
-  const bool is_shared = memory == BlockMemory::kKeep && job.is_scan_shared();
+  const bool is_shared = memory != BlockMemory::kBypass && job.is_scan_shared();
   SharedBuffer kept;
   if (job.is_persistent()) {
     kept = job.keep_block(key, std::make_shared<Buffer>(std::move(content)), memory);
-    if (!job.write_block(key, kept) && memory == BlockMemory::kBypass) job.keep_block(key, kept, BlockMemory::kKeep);
+    const bool is_written = job.write_block(key, kept);
+    if (memory != BlockMemory::kKeep) {
+      kept = job.keep_block(
+          key, kept, is_written ? job.resolve_memory(key, kept->size(), memory, /*is_new=*/true) : BlockMemory::kKeep);
+    }
   } else {
     // A shared scan displaces blocks from memory without spilling them.
     const SpillPolicy spill_policy = is_shared ? SpillPolicy::kAlways : SpillPolicy::kAllowed;

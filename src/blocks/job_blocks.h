@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "blocks/block_key.h"
+#include "blocks/page_fault_budget.h"
 #include "cache/cache.h"
 
 namespace exactsplit {
@@ -24,6 +25,9 @@ struct BlockJobOptions {
   bool has_other_holders = false;
   // The column groups that other members hold, in the order in which this one's copies make room for the job's blocks.
   std::vector<uint32_t> surplus_groups;
+  // For the job's PageFaultBudget. If both are empty, new pages cost nothing.
+  PageFaultBudget::PrefaultFunction prefault_page;
+  PageFaultBudget::IdleRunner run_when_idle;
 };
 
 struct RecordedBlock {
@@ -39,8 +43,9 @@ struct BlockCounters {
 };
 
 // Whether a block that passes through a call also stays in the memory cache, if that has room. A new block that the
-// store does not take stays there anyway.
-enum class BlockMemory : uint8_t { kKeep, kBypass };
+// store does not take stays there anyway. With kKeepIfCheaper, a PageFaultBudget decides for a block that would be read
+// with direct I/O.
+enum class BlockMemory : uint8_t { kKeep, kKeepIfCheaper, kBypass };
 
 // One running job's access to this worker's blocks: in the memory cache, and in the BlockStore on disk, which survives
 // restarts. Any block may be missing at any time. One that is returned has exactly the bytes that were inserted under

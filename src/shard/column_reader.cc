@@ -12,10 +12,14 @@ bool should_pack_input(const BinOutput& output, size_t row_count) {
   return output.consume_packed_rows && (output.observe || output.selection->get_selected_count() >= row_count / 2);
 }
 
+// On a virtual machine, new pages for many blocks cost more than reading those once from the disk
+// (journal/first-search.md), and may cost more than reading them in several passes.
+BlockMemory choose_block_memory(Reuse reuse) {
+  return reuse == Reuse::kExpected ? BlockMemory::kKeepIfCheaper : BlockMemory::kBypass;
+}
+
 }  // namespace
 
-// On a virtual machine, new pages for many blocks cost more than reading those once from the disk
-// (journal/first-search.md). So they stay in memory only for several passes, or for the jobs of a shared scan.
 BinSource::ColumnReader::ColumnReader(const BinSource& source, RowRange shard, const ManifestColumn& column,
                                       const BlockColumn& stored, Reuse reuse, const BinOutput& output)
     : source_(source),
@@ -26,9 +30,7 @@ BinSource::ColumnReader::ColumnReader(const BinSource& source, RowRange shard, c
       reuse_(reuse),
       output_(output),
       packs_input_(!is_coarse() && should_pack_input(output, source.count_rows(shard))),
-      new_block_memory_(reuse == Reuse::kExpected || source.has_few_bins_ || blocks_.is_shared()
-                            ? BlockMemory::kKeep
-                            : BlockMemory::kBypass),
+      new_block_memory_(source.has_few_bins_ || blocks_.is_shared() ? BlockMemory::kKeep : choose_block_memory(reuse)),
       disk_access_(source.start_disk_access(*shard_, stored)),
       collector_(output, /*may_collect=*/!is_coarse()) {}
 
@@ -53,7 +55,7 @@ PieceBlock BinSource::ColumnReader::adopt_block(const Piece& piece, const RowOrd
                                                 bool is_complete, bool is_kept) const {
   const auto insert_block = [&](Buffer inserted_content) {
     blocks_.insert_order(piece, order);
-    if (new_block_memory_ == BlockMemory::kBypass) source_.has_streamed_blocks_ = true;
+    if (new_block_memory_ != BlockMemory::kKeep) source_.has_streamed_blocks_ = true;
     return blocks_.insert_block(piece, stored_, std::move(inserted_content), is_complete, new_block_memory_);
   };
   // The key of an incomplete block may meanwhile have that of a job with another filter.

@@ -63,7 +63,9 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
                                  : 0;
   const uint64_t prefaulted_bytes = plan.get_member_count() > 1 ? row_bytes * plan.count_rows(slot) : 0;
   blocks_.configure_job({job->input.paths, get_program_traits(record->kind).moves_blocks, record->archive_uri,
-                         content.initial_row_group_width() > 1, list_surplus_groups(plan, slot)});
+                         content.initial_row_group_width() > 1, list_surplus_groups(plan, slot),
+                         std::bind_front(&JobLoader::time_page_fault, this),
+                         std::bind_front(&JobLoader::run_when_idle, this)});
   ManifestLoader load_manifest;
   if (job->manifest) {
     reserve_manifest_memory(content.job());
@@ -134,13 +136,23 @@ JobLoader::ManifestLoader JobLoader::start_manifest_load(const std::string& dige
 // peers in the job's first steps. See journal/first-job.md.
 void JobLoader::prefault_pages(uint64_t size_bytes) {
   if (size_bytes == 0) return;
-  const auto prefault_page = [weak_loader = weak_from_this(), size_bytes] {
-    const std::shared_ptr<JobLoader> loader = weak_loader.lock();
+  run_when_idle([this, size_bytes] {
     // The thread that loads the manifest resumes this afterwards.
-    if (!loader || loader->resources_.services.object_relay.is_decoding_manifest()) return;
-    if (loader->cache_.prefault_page(size_bytes)) loader->prefault_pages(size_bytes);
-  };
-  task_queue_.submit_task(UINT64_MAX, prefault_page);
+    if (resources_.services.object_relay.is_decoding_manifest()) return;
+    if (cache_.prefault_page(size_bytes)) prefault_pages(size_bytes);
+  });
+}
+
+std::optional<double> JobLoader::time_page_fault() {
+  const Seconds start_seconds = get_thread_cpu_seconds();
+  return cache_.prefault_page(UINT64_MAX) ? std::optional(get_thread_cpu_seconds() - start_seconds) : std::nullopt;
+}
+
+void JobLoader::run_when_idle(std::function<void()> task) {
+  task_queue_.submit_task(UINT64_MAX, [weak_loader = weak_from_this(), task = std::move(task)] {
+    const std::shared_ptr<JobLoader> loader = weak_loader.lock();
+    if (loader && !loader->task_queue_.is_cancelled()) task();
+  });
 }
 
 void JobLoader::set_write_pending(bool is_pending) {

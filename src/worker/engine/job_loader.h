@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "blocks/job_blocks.h"
@@ -51,6 +53,10 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   ManifestLoader start_manifest_load(const std::string& digest, const Upstream& upstream, uint64_t prefaulted_bytes);
   // Lets idle threads fault in the cache's pages until it has `size_bytes` of them.
   void prefault_pages(uint64_t size_bytes);
+  // See PageFaultBudget::PrefaultFunction.
+  std::optional<double> time_page_fault();
+  // Runs `task` after the job's other tasks, unless the job has ended by then.
+  void run_when_idle(std::function<void()> task);
 
   EngineResources& resources_;
   JobCache cache_;

@@ -189,6 +189,7 @@ class TaskQueue : public TaskRunner {
 
   // Makes current and later calls of run_parallel throw kUnavailable.
   void cancel_loops() { state_->is_cancelled = true; }
+  [[nodiscard]] bool is_cancelled() const { return state_->is_cancelled; }
 
   // Keeps the tasks off replacement threads, which they would block too, until cancel_loops is called.
   void set_input_blocked(bool is_blocked) { state_->is_input_blocked = is_blocked; }

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "blocks/job_blocks.h"
 #include "common/file.h"
@@ -141,6 +142,40 @@ TEST_P(BlockStoreTest, FindsBlocksThatWerePrefetchedTogether) {
   for (size_t index = 0; index < kBlockCount; ++index) job.blocks.prefetch_block(create_key("s", index));
   job.blocks.start_prefetches();
   for (size_t index = 0; index < kBlockCount; ++index) EXPECT_TRUE(job.find_block(create_key("s", index))) << index;
+}
+
+// The fault is so slow that no wait for the disk outweighs it.
+TEST_P(BlockStoreTest, LeavesBlocksOnDiskIfPagesAreExpensiveAndReadsAreDirect) {
+  constexpr size_t kBlockCount = 100;
+  constexpr size_t kBlocksPerPage = PageFaultBudget::kPageBytes / kBlockBytes;
+  options_.disk_bytes *= 10'000;
+  options_.memory_bytes = 1024 * kMebibyte;
+  TestWorker worker(options_, options_.memory_bytes);
+  JobCache cache(worker.cache);
+  JobBlocks blocks(cache, &worker.store);
+  std::function<void()> idle_task;
+  blocks.configure_job({.input_paths = {"input"},
+                        .prefault_page = [] { return 1e6; },
+                        .run_when_idle = [&](std::function<void()> task) { idle_task = std::move(task); }});
+  for (size_t index = 0; index < kBlockCount; ++index) {
+    Buffer buffer = cache.allocate_buffer(kBlockBytes);
+    create_content(create_key("s", index)).copy(buffer.get_span<char>().data(), kBlockBytes);
+    blocks.insert_block(create_key("s", index), std::move(buffer), BlockMemory::kKeepIfCheaper);
+  }
+  // Returns the number of blocks that are in memory afterwards.
+  const auto run_pass = [&] {
+    size_t kept_count = 0;
+    for (size_t index = 0; index < kBlockCount; ++index) {
+      const BlockKey key = create_key("s", index);
+      const SharedBuffer block = blocks.find_block(key, BlockMemory::kKeepIfCheaper);
+      EXPECT_TRUE(block && ByteView(block->get_span<char>().data(), block->size()) == create_content(key)) << index;
+      if (blocks.is_block_in_memory(key)) ++kept_count;
+    }
+    return kept_count;
+  };
+  EXPECT_EQ(run_pass(), GetParam() == 0 ? kBlocksPerPage : kBlockCount);
+  while (idle_task) std::exchange(idle_task, nullptr)();
+  EXPECT_EQ(run_pass(), kBlockCount);
 }
 
 TEST_P(BlockStoreTest, ReturnsOnlyIntactBlocksAfterRandomDamage) {
