@@ -14,13 +14,13 @@ That replaces the exception for saved sums. A new root stores no tiles before it
 
 | Replacements until the phase ends (limit 32) | Before | After |
 |---|---|---|
-| `fingerprint_version_1` | 10, 21, 30, 32 | 12 to 16 in 8 runs |
-| `few_features` | 17, 18, 39 | 13 to 17 in 8 runs |
+| `fingerprint_version_1` | 10, 21, 30, 32 | 11 to 16 in 26 runs |
+| `few_features` | 17, 18, 39 | 13 to 17 in 26 runs |
 
-These are the test's steps without its limit, on 8 cores at load averages of 9 to 15 before, and 20 to 29 after. The phase has the work of 16 intervals, and two replacements allow three, so about 11 is the least.
+These are the test's steps without its limit, on 8 cores at load averages of 9 to 15 before, and 16 to 29 after. Six of each row's later runs had a high scheduling priority, and needed 12 to 15. The phase has the work of 16 intervals, and two replacements allow three, so about 11 is the least.
 `test_job_advances_between_short_jobs_of_high_priority` needed 2 or 3 of its 8 suspensions in 10 runs with the fix.
 
-**Cost.** A departure adds a few dozen writes at most, one at a time, in the next 12 s. A job that loses no member is unchanged.
+**Cost.** A departure adds a few dozen writes at most, one at a time, in the next 12 s. A job that loses no member is unchanged. The effect on the times of `bench/churn.py` was not measured.
 
 **What remains.** A task of an ended epoch runs to the end of its shard. For fingerprint version 1 that can be a member's whole life, until the step is sliced.
 Checkpoints on a directory are synced, so a disk whose sync outlasts the members stores nothing either.
