@@ -114,7 +114,7 @@ A review of that release's documents and history numbered 115 known bugs, K1 to 
 | K107 | fixed for the memory load and the kernels; open for the two scheduling regressions | `test_mixed_load_beside_long_job_stays_within_limit` (not shown to fail without the old fix). test_instruction_sets.py compares five jobs with the reference on the scalar and SSE2 kernels. With its library, one job took 1.67, 0.92 and 0.40 CPU seconds on scalar, SSE2 and AVX2, so the targets differ. No test of the regressions was attempted |
 | K108 | fixed | `test_preparation_waits_for_holder_with_stalled_input`; late-replies.md |
 | K109 | open | By reading. A stalled holder (K108), keep-alive resets and the poll's short wait for suspects (overload.md) could explain it, and are fixed. The runs were not repeated |
-| K110 | open | Not measured again |
+| K110 | open | Reduced. At one machine's share, the counting order cost 1.26x, and now 1.19x. No block is written. The rest is unexplained, and the full size was not run again: later-levels.md |
 | K111 | open | Not measured again |
 | K112 | open | Not measured again |
 | K113 | outside the promises | Reproduced: 2.6 times the bytes on two workers, and 1.0 on one. That is bounded, and unrelated to pruning: filter-pruning.md |

@@ -152,29 +152,32 @@ def test_first_pass_selects_candidates_when_sample_shows_no_effect(tmp_path, wor
 
 
 @pytest.mark.parametrize(
-    ("effects", "value_count", "copy_count", "expected_phases"),
+    ("criterion", "value_count", "copy_count", "expected_phases"),
     [
-        pytest.param((0.4, 0.2, 0.1), 8, 0, ["level 0", "guess", "level 1"], id="strong effects"),
-        pytest.param((0, 0, 0), 8, 0, ALL_LEVELS, id="noise"),
-        pytest.param((0.4, 0.2, 0.1), 2000, 0, ALL_LEVELS, id="few rows for each bin"),
-        pytest.param((0.4, 0.2, 0.1), 8, 100, ALL_LEVELS, id="more effects than candidates"),
+        pytest.param("interaction", 8, 0, ["level 0", "guess", "level 1"], id="few effects"),
+        pytest.param("interaction", 8, 100, ALL_LEVELS, id="more effects than candidates"),
+        pytest.param("interaction", 2000, 0, ALL_LEVELS, id="few rows for each bin"),
+        pytest.param("euclidean", 8, 0, ALL_LEVELS, id="noise can win"),
     ],
 )
 def test_job_without_sample_guesses_from_first_pass(
-    tmp_path, worker, effects, value_count, copy_count, expected_phases
+    tmp_path, worker, criterion, value_count, copy_count, expected_phases
 ):
     random = np.random.default_rng(0)
     matrix = random.integers(value_count, size=(400, ROW_COUNT), dtype=np.int16)
     matrix[3 : 3 + copy_count] = matrix[0]
-    labels = (random.random(ROW_COUNT) < 0.2 + np.array(effects) @ (matrix[:3] >= value_count // 2)).astype(np.int8)
+    offers = random.integers(2, size=ROW_COUNT)
+    rates = 0.1 + offers * (np.array([0.35, 0.28, 0.22]) @ (matrix[:3] >= value_count // 2))
+    labels = (random.random(ROW_COUNT) < rates).astype(np.int8)
     columns = {f"x{index}": values for index, values in enumerate(matrix)}
     job = {
         "input": {"paths": [str(tmp_path / "data")]},
         "label": {"column": "accepted"},
+        "treatment": {"column": "offer", "values": [0, 1]},
         "features": list(columns),
-        "tree": {"max_depth": 4},
+        "tree": {"max_depth": 4, "criterion": criterion},
     }
-    write_job(tmp_path, job, [pa.table(columns | {"accepted": labels})])
+    write_job(tmp_path, job, [pa.table(columns | {"offer": offers, "accepted": labels})])
     expected = worker.run_job(job, worker_count=3, parameters={"speculation": False, "reuse_histograms": False})
     api_path = worker.submit_job(job, worker_count=3, parameters={"reuse_histograms": False})
     assert worker.wait_for_result(api_path) == expected

@@ -17,7 +17,8 @@ constexpr uint64_t kMinChildPercentage = 15;
 constexpr size_t kFeaturesPerCandidate = 5;
 // A feature whose gain is below this share of the best one in a node is unlikely to win in the node's children.
 constexpr float kMinGainShare = 0.3;
-// Features with this share of a node's best gain have won two levels below it (journal/speculation.md).
+// Features with little more than this share of a node's best gain have won two levels below it
+// (journal/later-levels.md).
 constexpr float kMaxOmittedGainShare = 0.15;
 // A gain is noise unless it exceeds the median by this multiple of the distance from the lower quartile to the median.
 constexpr float kNoiseSpreadCount = 4;

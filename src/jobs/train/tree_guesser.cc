@@ -6,6 +6,7 @@
 
 #include "counting/statistic.h"
 #include "jobs/train/tile_plan.h"
+#include "scoring/split/criteria.h"
 
 namespace exactsplit {
 namespace {
@@ -16,14 +17,23 @@ constexpr size_t kMinFeatureCount = 400;
 constexpr uint64_t kMinSampledInputRowCount = uint64_t{1} << 26;
 // In a grid, the tables of a guess's leaves cost little (journal/grid-on-machines.md).
 constexpr uint64_t kMinSampledGridRowCount = 50'000'000;
-// A guess saves reads of the rows, and adds tables. A table's cell costs as much as reading about this many rows.
-constexpr uint64_t kRowReadsPerTableCell = 8;
+// A guess saves reads of the rows, and adds tables. With fewer rows for each cell, the tables dominate a level.
+constexpr uint64_t kMinRowsPerTableCell = 8;
 // The counters of more than 32 leaves overflow the CPU's cache.
 constexpr uint32_t kMaxLevelCount = 5;
 // A feature outside the candidates often wins where the guessed split has less than this compute_significance.
 constexpr double kMinReliableSignificance = 2;
 // Bounds the time that wrong guesses waste.
 constexpr uint32_t kMaxGuessCount = 3;
+
+// Unless the criterion rejects insignificant splits, noise refutes some guessed one, and the repairs cancel the gain
+// (journal/later-levels.md). A member counts `member_row_count` rows into each table.
+bool can_gain_without_sample(const SearchInput& search, uint64_t member_row_count) {
+  const Criterion criterion = search.settings.tree->criterion;
+  const uint64_t table_cell_count = uint64_t{search.settings.get_class_count()} * find_max_bin_count(search.features);
+  return (uses_payoff(criterion) || criterion == Criterion::kInteraction) &&
+         member_row_count >= kMinRowsPerTableCell * table_cell_count;
+}
 
 }  // namespace
 
@@ -37,11 +47,10 @@ TreeGuesser::TreeGuesser(const SearchInput& search, const TreeGrower& grower, Sp
   uint64_t row_count = 0;
   for (const uint32_t index : grower.get_tree()->list_roots()) row_count += (*grower.get_tree())[index].row_count;
   const ClusterShape& cluster = search.source.get_context().cluster;
-  const uint64_t table_cell_count = uint64_t{search.settings.get_class_count()} * find_max_bin_count(search.features);
   if (is_forced_ || row_count >= (cluster.row_group_width > 1 ? kMinSampledGridRowCount : kMinSampledInputRowCount)) {
     sample_ranking_.emplace(search, grower.get_tree(), grower.get_frontier());
     has_sample_ = true;
-  } else if (row_count / cluster.worker_count * cluster.row_group_width >= kRowReadsPerTableCell * table_cell_count) {
+  } else if (can_gain_without_sample(search, row_count / cluster.worker_count * cluster.row_group_width)) {
     guess_ = grower.get_tree();  // The first pass then ranks the features.
   }
 }
