@@ -306,7 +306,7 @@ void Participant::handle_epoch_message(ReceivedMessage received) {
   links_->record_message(received.sender.incarnation, message, state_.now);
   if (is_from_plan(message, *state_.plan)) {
     if (const auto sender = state_.plan->find_slot(received.sender.incarnation); sender && message.has_heartbeat()) {
-      monitor_->get_pace_monitor().record_peer_speed(*sender, message.heartbeat().speed());
+      monitor_->get_pace_monitor().record_peer_speed(*sender, message.heartbeat());
     }
     // Members of a row group also ask without a backlog in a heartbeat. On S3, a thief's requests would be small.
     if (message.has_steal_request() && state_.plan->get_content().job().request_seconds() > 0 &&

@@ -233,6 +233,16 @@ TEST_P(SlowDiskTest, KeepsThePlanIfAllDisksAreSlow) {
   EXPECT_EQ(cluster.store.plans.size(), 1);
 }
 
+TEST_P(SlowDiskTest, FindsASlowProcessorAfterAllDisksWereSlow) {
+  SimulatedCluster cluster(create_prepared_options());
+  for (const auto& worker : cluster.workers) worker->disk_slowdown = 20;
+  cluster.run_until_outcome(5);
+  for (const auto& worker : cluster.workers) worker->disk_slowdown = 1;
+  cluster.workers[kSlowMachine]->host_slowdown = 10;
+  measure_job(cluster);
+  EXPECT_EQ(count_slow_members(cluster), 1);
+}
+
 TEST_P(SlowDiskTest, KeepsThePlanAfterOneStalledRead) {
   SimulatedCluster cluster(create_prepared_options());
   cluster.schedule_event(3, [&] { cluster.workers[kSlowMachine]->disk_slowdown = 2000; });

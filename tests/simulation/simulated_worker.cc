@@ -107,7 +107,8 @@ void SimulatedWorker::copy_speeds(const SimulatedWorker& previous, Seconds idle_
 // A healthy disk reads one byte in each second of a task.
 wire::Speed SimulatedWorker::measure_speed() {
   if (disk_meter_.try_start_probe(get_meter_time())) disk_meter_.finish_probe(1 / disk_slowdown, get_meter_time());
-  wire::Speed speed = disk_meter_.scale_speed(speed_meter_.get_speed(get_meter_time()), get_meter_time());
+  wire::Speed speed = speed_meter_.get_speed(get_meter_time());
+  disk_meter_.write_disk_shares(get_meter_time(), speed);
   speed.set_core_count(cluster_.options.host_core_count);
   return speed;
 }

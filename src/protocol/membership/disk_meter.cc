@@ -24,7 +24,7 @@ constexpr Seconds kSampleLifetime = 300;
 constexpr double kMemoryTaskWeight = 1.0 / 8;
 // A demotion ends although the disk is as slow as before, because the blocks may now fit in memory.
 constexpr Seconds kDemotionLifetime = 600;
-// Keeps noise in the speeds of the processors from ending a demotion.
+// Keeps noise in the peers' samples from ending a demotion.
 constexpr double kDemotionHysteresis = 2;
 constexpr Seconds kProbeInterval = 5;
 // Of a probe's rate over that of the slow samples, which includes the tasks' own time.
@@ -40,7 +40,7 @@ void DiskMeter::record_task(const Task& task, Seconds now) {
   totals_.read_bytes += scale * task.read_bytes;
   const Seconds seconds = totals_.busy_seconds + totals_.wait_seconds;
   if (seconds < kSampleSeconds * thread_count_) return;
-  // A speed of 0 would mean that it is unknown.
+  // A share of 0 would mean that it is unknown.
   constexpr double kMinBusyShare = 1e-3;
   samples_.push_back(
       {std::max(kMinBusyShare, totals_.busy_seconds / seconds), totals_.read_bytes * thread_count_ / seconds, now});
@@ -77,27 +77,19 @@ void DiskMeter::finish_probe(double bytes_per_second, Seconds now) {
   totals_ = {};
 }
 
-wire::Speed DiskMeter::scale_speed(wire::Speed speed, Seconds now) const {
+void DiskMeter::write_disk_shares(Seconds now, wire::Speed& speed) const {
+  if (is_demoted(now)) {
+    speed.set_disk_share(demotion_->busy_share / kDemotionHysteresis);
+    speed.set_lowest_disk_share(demotion_->busy_share);
+    return;
+  }
   double lowest_share = 1;
   for (const Sample& sample : samples_) {
     if (now <= sample.end_time + kSampleLifetime) lowest_share = std::min(lowest_share, sample.busy_share);
   }
-  std::optional<Sample> evidence = summarize_latest_samples();
-  if (is_demoted(now)) {
-    lowest_share = demotion_->busy_share / kDemotionHysteresis;
-    evidence = {.busy_share = lowest_share, .end_time = now};
-  }
-  if (evidence && now <= evidence->end_time + kMaxEvidenceAge) {
-    // Tasks that mostly wait give the SpeedMeter few samples.
-    if (evidence->busy_share < compute_min_speed({1})) {
-      speed.set_recent_peak(std::max(speed.recent_peak(), speed.latest()));
-      speed.set_age_seconds(std::min(speed.age_seconds(), now - evidence->end_time));
-    }
-    speed.set_recent_peak(speed.recent_peak() * evidence->busy_share);
-    speed.set_processor(speed.processor() * evidence->busy_share);
-  }
-  speed.set_latest(speed.latest() * lowest_share);
-  return speed;
+  speed.set_lowest_disk_share(lowest_share);
+  if (const auto latest = summarize_latest_samples(); latest && now <= latest->end_time + kMaxEvidenceAge)
+    speed.set_disk_share(latest->busy_share);
 }
 
 }  // namespace exactsplit

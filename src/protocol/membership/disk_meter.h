@@ -8,9 +8,9 @@
 
 namespace exactsplit {
 
-// Lowers one worker's speed by the time that its tasks wait for blocks on its disk (journal/slow-disks.md). A member
-// that a plan marks slow reads few blocks, and would appear fast again. So its speed stays low, also in later jobs,
-// until a probe finds the disk faster. Reads no clock. Not thread-safe.
+// Measures for how long one worker's tasks wait for blocks on its disk (journal/slow-disks.md). A member
+// that a plan marks slow reads few blocks, and would appear fast again. So its disk_share stays low, also in later
+// jobs, until a probe finds the disk faster. Reads no clock. Not thread-safe.
 class DiskMeter {
  public:
   // The times of a task on one thread.
@@ -30,8 +30,7 @@ class DiskMeter {
   [[nodiscard]] bool try_start_probe(Seconds now);
   void finish_probe(double bytes_per_second, Seconds now);
 
-  // `speed` is from the worker's SpeedMeter.
-  [[nodiscard]] wire::Speed scale_speed(wire::Speed speed, Seconds now) const;
+  void write_disk_shares(Seconds now, wire::Speed& speed) const;
 
  private:
   struct Sample {

@@ -74,7 +74,9 @@ void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartb
   if (has_completed_task || !has_own_work || state_.options.is_outranked()) record_task_completion();
   if (is_stalled()) request_optional_plan();
   if (links_.get_peer_count() == 0) return;
-  heartbeat.set_speed(get_unshared_speed().latest());
+  const wire::Speed speed = get_unshared_speed();
+  heartbeat.set_speed(speed.latest());
+  heartbeat.set_lowest_disk_share(speed.lowest_disk_share());
   const Slot slot = links_.get_slot();
   if (state_.plan->get_member(slot).is_slow() && state_.plan->count_rows(slot) == 0) {
     state_.actions.emplace_back(ProbeSpeed{});

@@ -151,12 +151,18 @@ void assess_previous_members(const PlanRequest& request, MemberAssessment& asses
 // Other jobs have measured the workers, so a slow one joins only if no other can read its rows.
 void assess_new_workers(const PlanRequest& request, MemberAssessment& assessment) {
   std::vector<double> speeds;
+  std::vector<double> disk_shares;
   speeds.reserve(request.candidates.size());
-  for (const PlanCandidate& candidate : request.candidates) speeds.push_back(candidate.reply.speed().latest());
+  disk_shares.reserve(request.candidates.size());
+  for (const PlanCandidate& candidate : request.candidates) {
+    speeds.push_back(candidate.reply.speed().latest());
+    disk_shares.push_back(candidate.reply.speed().lowest_disk_share());
+  }
+  const double min_disk_share = compute_min_speed(std::move(disk_shares));
   const double min_speed = compute_min_speed(std::move(speeds));
   for (const auto& [identity, reply] : request.candidates) {
     if (request.previous && request.previous->find_slot(identity.incarnation)) continue;
-    if (is_slow(reply.speed(), min_speed, request.timeouts)) {
+    if (is_slow(reply.speed(), min_speed, request.timeouts) || has_slow_disk(reply.speed(), min_disk_share)) {
       assessment.stragglers.emplace(identity.incarnation, "is slow");
       assessment.slow_members.insert(identity.incarnation);
     }

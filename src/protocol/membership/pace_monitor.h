@@ -12,8 +12,8 @@ class PaceMonitor {
  public:
   PaceMonitor(Timeouts timeouts, Seconds now) : timeouts_(timeouts), slow_time_(now), fast_time_(now) {}
 
-  void record_peer_speed(Slot peer, double speed) { peer_speeds_[peer] = speed; }
-  // The member lags once it has been slow for `min_duration`, or at once if `is_receiving_slowly`.
+  void record_peer_speed(Slot peer, const wire::Heartbeat& heartbeat);
+  // The member lags once it has been slow for `min_duration`, or at once if `is_receiving_slowly` or its disk is slow.
   void compare_speed(const wire::Speed& speed, bool is_receiving_slowly, Seconds min_duration, Seconds now);
 
   [[nodiscard]] bool is_lagging() const { return is_lagging_; }
@@ -23,6 +23,7 @@ class PaceMonitor {
  private:
   Timeouts timeouts_;
   std::map<Slot, double> peer_speeds_;
+  std::map<Slot, double> peer_disk_shares_;
   bool is_lagging_ = false;
   Seconds slow_time_;
   Seconds fast_time_;  // Like slow_time_, for a sample that was not slow.

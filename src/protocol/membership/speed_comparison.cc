@@ -22,4 +22,8 @@ bool is_slow(const wire::Speed& speed, double min_speed, const Timeouts& timeout
   return speed.recent_peak() != 0 && speed.recent_peak() < min_speed && speed.age_seconds() < timeouts.failure;
 }
 
+bool has_slow_disk(const wire::Speed& speed, double min_disk_share) {
+  return speed.disk_share() != 0 && speed.disk_share() < min_disk_share;
+}
+
 }  // namespace exactsplit

@@ -13,4 +13,7 @@ double compute_min_speed(std::vector<double> speeds);
 // True if all of a worker's recent samples are below `min_speed`.
 bool is_slow(const wire::Speed& speed, double min_speed, const Timeouts& timeouts);
 
+// `min_disk_share` is the compute_min_speed of the other workers' lowest_disk_share.
+bool has_slow_disk(const wire::Speed& speed, double min_disk_share);
+
 }  // namespace exactsplit

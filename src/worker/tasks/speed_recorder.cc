@@ -75,7 +75,8 @@ wire::Speed SpeedRecorder::get_speed() {
   const Seconds now = stopwatch_.get_seconds();
   if (disk_meter_.try_start_probe(now) && !probe_thread_.try_submit_task([this] { probe_disk(); }))
     disk_meter_.finish_probe(/*bytes_per_second=*/0, now);
-  wire::Speed speed = disk_meter_.scale_speed(meter_.get_speed(now), now);
+  wire::Speed speed = meter_.get_speed(now);
+  disk_meter_.write_disk_shares(now, speed);
   speed.MergeFrom(cores);
   return speed;
 }

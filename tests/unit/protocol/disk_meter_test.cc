@@ -23,15 +23,13 @@ class DiskMeterTest : public testing::Test {
     }
   }
 
-  // The latest sample of the processor is too old to be evidence.
   [[nodiscard]] wire::Speed get_speed() const {
     wire::Speed speed;
-    speed.set_latest(1);
-    speed.set_age_seconds(100);
-    return meter_.scale_speed(speed, now_);
+    meter_.write_disk_shares(now_, speed);
+    return speed;
   }
 
-  [[nodiscard]] bool is_slow_now() const { return is_slow(get_speed(), compute_min_speed({1}), {}); }
+  [[nodiscard]] bool is_slow_now() const { return has_slow_disk(get_speed(), compute_min_speed({1})); }
 
   void demote_slow_disk() {
     run_tasks(20, 0.025, 0.25);
@@ -75,9 +73,9 @@ TEST_F(DiskMeterTest, IgnoresOneStallOfAllThreads) {
 TEST_F(DiskMeterTest, ReportsItsLowestSampleToPeersForFiveMinutes) {
   run_tasks(8, 0.025, 0.25);
   run_tasks(1000, 0.01, 0);
-  EXPECT_LT(get_speed().latest(), 0.1);
+  EXPECT_LT(get_speed().lowest_disk_share(), 0.1);
   now_ += 300;
-  EXPECT_EQ(get_speed().latest(), 1);
+  EXPECT_EQ(get_speed().lowest_disk_share(), 1);
 }
 
 TEST_F(DiskMeterTest, ForgetsWaitsWithoutADemotion) {
@@ -105,7 +103,7 @@ TEST_F(DiskMeterTest, StaysSlowWithoutReadsUntilAProbeIsFaster) {
   now_ += 5;
   ASSERT_TRUE(meter_.try_start_probe(now_));
   meter_.finish_probe(4 * kSlowDiskRate, now_);
-  EXPECT_EQ(get_speed().latest(), 1);
+  EXPECT_EQ(get_speed().lowest_disk_share(), 1);
 }
 
 TEST_F(DiskMeterTest, EndsADemotionAfterTenMinutes) {
@@ -113,7 +111,7 @@ TEST_F(DiskMeterTest, EndsADemotionAfterTenMinutes) {
   now_ += 590;
   EXPECT_TRUE(is_slow_now());
   now_ += 20;
-  EXPECT_EQ(get_speed().latest(), 1);
+  EXPECT_EQ(get_speed().lowest_disk_share(), 1);
 }
 
 }  // namespace
