@@ -19,7 +19,7 @@ blocks at page boundaries. These alternatives were rejected without a measuremen
 | A table at the segment's end | A killed worker loses its open segments, and each would have to be closed when a job ends |
 | One index file for the store | It must agree with the data after a power loss, and needs compaction |
 
-Each entry has its own checksum, and a block's checksum is seeded with its whole key. So nothing is synced, writes need no
+Each entry has its own checksum, and a block's checksum is seeded with its whole key. So nothing must be synced ([`prepare` does](slow-disks.md#a-power-loss-after-prepare)), writes need no
 order, and a lost, torn or misdirected write is a miss. The index has only 64-bit hashes of the keys, about 110 bytes a block.
 Opening a store of 200,000 blocks from the page cache takes 0.24 s.
 

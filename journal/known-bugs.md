@@ -59,7 +59,7 @@ A review of that release's documents and history numbered 115 known bugs, K1 to 
 | K52 | fixed beside another pinned file; otherwise no fix possible | `test_job_on_deleted_shared_file_is_refused`. Without such a file, a deletion and an absent volume are the same observation: ending-waits.md, xfail `test_job_on_deleted_shared_directory_is_refused`. A link that is absent for over 5 s now counts as deleted: xfail `test_job_waits_for_link_that_is_absent_for_a_minute` |
 | K53 | no fix possible for the wait; open for the failed link | By reading. A holder that is down cannot be told from one that is gone; `status` names the file, and `cancel` ends the job. Restored bytes without a stored digest cannot be verified. The failed link was not examined |
 | K54 | fixed | `test_stalled_s3_reads_leave_connections_for_other_jobs`. Four stalled jobs can still take all 32 connections of 1,024 descriptors |
-| K55 | outside the promises; open for a slow cache disk | By reading. A running task is never stolen, so a stalled disk costs time. A member that completes no task is replaced after 20 failure timeouts (`test_only_member_is_replaced_while_its_reads_block`). A cache disk that is only slow sets the time of every prepared `local://` search, although its blocks have second holders. No xfail test, because the effect is only a time |
+| K55 | outside the promises; fixed for a slow cache disk | [A member whose disk is slow loses its column groups](slow-disks.md) (`SlowDiskTest`, `tests/fault/test_slow_disks.py`), and a search of shared files bypasses a stalled block read after 1 s. A running task is still never stolen, so a stalled disk with `local://` files costs time. A member that completes no task is replaced after 20 failure timeouts (`test_only_member_is_replaced_while_its_reads_block`) |
 | K56 | open | By reading. A blocked system call cannot be cancelled, and its buffers must stay valid, so a fix needs reads in a child process. Not attempted, and no xfail test |
 | K57 | fixed | `test_footers_of_local_files_beyond_cache_are_read_few_times`. The script reads 0.6 times the files instead of 20. Without disk space, a footer is read for each 32 columns |
 | K58 | fixed by a refusal | The CSV tests of test_repeated_reads.py. The error names the `--disk-limit` that the job needs |
