@@ -85,5 +85,7 @@ On one machine, 243 MiB of blocks were still dirty 3 s after `prepare`, and now 
 - Waits that lengthen a member's tasks by less than 3/8, or a disk of over a quarter of the speed, move nothing between searches.
 - A row group of w members leaves the slow one 1/w of its groups' cells. If those exceed its memory, a disk that is over w times too slow still sets the time. At width 1, rows without a replica cannot move.
 - Where all disks are slow and only a few members' blocks exceed their memory, those are marked. The others may then overflow too, which ends the mark for 5 minutes. This was not measured.
+- The mark ignores the cluster's size and room. A tester's two workers, with shared files and room for 70% of the blocks each, gained nothing from it: the other one read 270 MB of input in each search, instead of 38 to 190.
+- Jobs without a manifest ignore the mark, unless they prepare or read CSV. At first it excluded the worker from all jobs, which that tester found too. Those with a manifest omit it even for other inputs.
 - A restarted worker forgets the mark, and fills its memory from the slow disk before its waits count.
 - Waits for input files and for writes mark nobody. None of this has run at full size.

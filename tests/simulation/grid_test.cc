@@ -222,6 +222,18 @@ TEST_P(SlowDiskTest, AvoidsASlowDiskInLaterSearchesUntilItRecovers) {
   EXPECT_LT(get_built_fraction(*third), get_built_fraction(healthy) + 0.005);
 }
 
+TEST_P(SlowDiskTest, UsesAWorkerWithASlowDiskInAJobWithoutBlocks) {
+  SimulatedCluster first(create_prepared_options());
+  first.workers[kSlowMachine]->disk_slowdown = 20;
+  ASSERT_TRUE(first.run_until([&] { return first.store.plans.size() == 2; }, 30));
+  first.run_until_outcome(1);
+  SimulatedCluster second({.machine_count = kMachineCount, .job = {.row_count = first.options.job.row_count}});
+  second.workers[kSlowMachine]->copy_speeds(*first.workers[kSlowMachine], /*idle_seconds=*/30);
+  measure_job(second);
+  EXPECT_EQ(second.store.plans.size(), 1);
+  EXPECT_EQ(second.get_latest_plan()->get_member_count(), kMachineCount);
+}
+
 TEST_P(SlowDiskTest, KeepsThePlanIfAllDisksAreSlow) {
   SimulatedCluster cluster(create_prepared_options());
   // The members begin to wait at different times.

@@ -92,9 +92,11 @@ void EpochMonitor::check_speed(bool has_pending_task) {
   if (is_marked_slow ? has_recovered() : pace_monitor_.is_lagging()) request_optional_plan();
 }
 
-// The other members of the host take their share of this one's core, which does not make it slow.
+// The other members of the host take their share of this one's core, which does not make it slow. Nor does its disk,
+// in a job without blocks.
 wire::Speed EpochMonitor::get_unshared_speed() const {
   wire::Speed speed = state_.options.get_speed();
+  if (!state_.plan->get_content().job().keeps_blocks()) speed.clear_disk_share();
   const double members_per_core = state_.plan->get_members_per_core(links_.get_slot());
   if (members_per_core == 1) return speed;
   speed.set_latest(std::min(speed.latest() * members_per_core, speed.processor()));

@@ -162,7 +162,8 @@ void assess_new_workers(const PlanRequest& request, MemberAssessment& assessment
   const double min_speed = compute_min_speed(std::move(speeds));
   for (const auto& [identity, reply] : request.candidates) {
     if (request.previous && request.previous->find_slot(identity.incarnation)) continue;
-    if (is_slow(reply.speed(), min_speed, request.timeouts) || has_slow_disk(reply.speed(), min_disk_share)) {
+    if (is_slow(reply.speed(), min_speed, request.timeouts) ||
+        (request.job.keeps_blocks() && has_slow_disk(reply.speed(), min_disk_share))) {
       assessment.stragglers.emplace(identity.incarnation, "is slow");
       assessment.slow_members.insert(identity.incarnation);
     }
