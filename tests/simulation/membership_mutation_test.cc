@@ -49,4 +49,8 @@ bool is_slow(const wire::Speed& speed, double min_speed, const Timeouts& timeout
   return disabled_check != Check::kSlowness && production::exactsplit::is_slow(speed, min_speed, timeouts);
 }
 
+bool has_slow_disk(const wire::Speed& speed, double min_disk_share) {
+  return production::exactsplit::has_slow_disk(speed, min_disk_share);
+}
+
 }  // namespace exactsplit
