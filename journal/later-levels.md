@@ -28,7 +28,7 @@ Seconds of levels 1 to 5 on those machines, from blocks, with one digest and wit
 | And a guess from the root pass (9d1a5608, removed for this criterion) | 4 | 14.4 | 14.5 |
 | And one guessed level within the noise (483d05ec, removed) | 3 | 14.2 | 14.1, 13.5, 13.0 |
 | Default criterion, with the Rice code | 6 | 8.5 | 11.0 |
-| **And a guess from the root pass** | 2 | 9.0 | 8.9 |
+| **And a guess from the root pass** (with the removed level) | 2 | 9.0 | 8.9 |
 
 **The Rice code** had applied only to sums of several shards, and 2M rows are one. It costs 1.3 core-seconds, and saves about 2. Its gain in time is within the noise, as
 [before](count-encoding.md#rice-codes-for-merged-counts). On loopback it cost 0.2 core-seconds to save 22 MB, so the temporary workers of a local `run` now send bit-packed tables.
@@ -54,10 +54,12 @@ Seconds after the root pass, and passes:
 | 2, the same | 17.2 (6) | 16.4 (4) | 15.3 | 23.3 (4) |
 | 4, 48M x 1,000 | 9.8 (6) | 10.5 (5) | 10.0 | 11.0 (5) |
 | 5, 24M x 2,000 | 9.9 (6) | 10.7 (5) | 10.6 | 11.6 (5) |
-| 3, 48M x 2,000, default | 13.9 (5) | | | **10.4** (2) |
-| 6, 36M x 1,200, default | 8.0 (6) | | | **6.2** (2) |
+| 3, 48M x 2,000, default | 13.9, 12.9 (5) | **10.2** (2) | | 10.4 (2) |
+| 6, 36M x 1,200, default | 8.0 (6) | | | 6.2 (2) |
+| 7, 48M x 2,000, default | 14.2 (6) | **10.6** (3) | | |
+| 8, 24M x 2,000, default | 4.1 (3) | 4.0 (3): it made none | | |
 
-The default criterion makes hardly any split within the noise, so that option should not matter in the last two rows, which were not run without it. Refuted nodes are
+The default criterion's runs in the column *Guess* are of the final rule, and seeds 7 and 8 ran only after it was chosen. Refuted nodes are
 parents whenever `reuse_histograms` is on, as it is by default. Even so, every guess under `euclidean` was refuted somewhere, and the result ranges from 11% less to 8% more, although generated rows
 make a pass dearer than blocks do. So such criteria still guess only from 2^26 rows. That limit and the 400 features remain constants.
 

@@ -173,5 +173,7 @@ So fc532dd guessed from 2^24 rows if the bins did not stay in memory. On 25 mach
 32.4 and 32.7 for release 0.3.0's six, and the change was reverted. The two saved levels were the cheapest, at 3 s each. The sample and the guess
 cost 3 s, the first pass 4 s more for its 32 tables, and the next pass had no parents to subtract from.
 
+Such jobs now [guess from their root pass](later-levels.md) if their criterion rejects noise.
+
 Guessing still loses with few features, most of which have effects. Realistic 48M x 120, three seeds under both criteria, took 4 to 6 passes with a
 fifth of the features as candidates, and 3 to 5 with half. The guesses cost more than the one or two passes that they saved.
