@@ -8,6 +8,19 @@ again. Reused pages cost 0.14 ns a byte. The same blocks also went to a disk tha
 than three reads, with their waits. Otherwise it is read from the disk, and idle threads fault in pages for the next pass. So a machine with cheap pages or a slow disk
 keeps everything, as before. Blocks that would be read through the page cache are kept too, because that needs new pages as well. Here those are the first 1 GB.
 
+## Result
+
+Seconds of the whole command, alternating with and without both kept changes, on new workers with an empty page cache. That build guessed after the first pass, and took four passes.
+
+| | Without | With |
+|---|---|---|
+| First search | 34.4, 34.8, **64.8** | **40.6**, 29.0, 29.3 |
+| Its first pass: median member | 12.7, 13.2, 12.7 | 9.3, 8.6, 8.3 |
+| Its first pass: slowest member | 17.5, 17.8, 48.1 | 20.9, 10.8, 11.2 |
+| The next search, after the first of those runs | 15.7 | **22.4** |
+
+So the first search gains about 5.5 s, and the next one pays about as much, once. Both bold first searches waited for a member whose pass took two to four times the median's time.
+
 ## Options
 
 Seconds of `euclidean` searches in six passes, on new workers with an empty page cache. All digests were equal. The runs did not alternate, and equal ones differ by 2 s.
@@ -27,12 +40,13 @@ and no later level took over 4.2 s. Why that disk was slow is not known.
 
 | Change | Its own gain for the median member | Kept |
 |---|---|---|
-| Requests of 4 MiB instead of 1 MiB to local files | Waits for input in the first pass: 0.5 to under 0.1 thread seconds. Kernel time without faults: 2.0 to 1.5 core-seconds | Yes. They take 0.1 GB |
+| Requests of 4 MiB instead of 1 MiB to local files | Waits for input in the first pass: 0.5 to under 0.1 thread seconds. Kernel time without faults: 2.0 to 1.5 core-seconds | Yes. They take 0.1 GB. The gap that a request spans stays at 16 KiB: at 64 KiB, a job on every seventh column of small files read 2.9 times the bytes |
 | Idle threads fault in pages | About 1 s of the later levels, and 2 s of the next search | Yes |
 | Reading blocks 8 tiles ahead instead of 2 | Waits in later levels: 3% to 12% of the threads' time, then under 4%. The levels' times were within the noise | No. It would overflow a small worker's prefetch window |
+| A search that finds all of its blocks also decides by costs | The second search's first pass: 3.6 s instead of 6.1. But that job took 21.9 s, with an unexplained second epoch, and the next two 18.9 and 18.4 s | No. One series is too little for a change to prepared searches |
 | The binner prefetches the next Parquet page, which the disk has left in no CPU cache | Snappy's copies: 1.25 to 0.95 core-seconds, or 2% of the pass | No |
 
-**Cost.** The next search faults in the pages that the first has not: it took 23.0 s instead of 22, and 25.0 without idle threads. A disk that becomes slow after the first pass
+**Cost.** The next search faults in the pages that the first has not. After six passes, which leave more idle time than four, it took 23.0 s instead of 22, and 25.0 without idle threads. A disk that becomes slow after the first pass
 must now supply the blocks once. Run reports count the idle threads' faults as `prepare`, and other jobs do not treat those threads as idle.
 
 ## Wrong guesses

@@ -10,11 +10,12 @@ namespace {
 struct StorageProfile {
   uint64_t min_prefetch_distance;
   uint64_t max_merge_distance;
+  uint64_t max_gap_bytes;
 };
 
 // Merging needs twice its distance in memory, whose first touch would cost more than further small reads of a disk.
-constexpr StorageProfile kFileProfile{24 * kMebibyte, 128 * kMebibyte};
-constexpr StorageProfile kS3Profile{64 * kMebibyte, 4096 * kMebibyte};
+constexpr StorageProfile kFileProfile{24 * kMebibyte, 128 * kMebibyte, uint64_t{16} << 10};
+constexpr StorageProfile kS3Profile{64 * kMebibyte, 4096 * kMebibyte, UINT64_MAX};
 
 // Each extent adds this to its size in the order, so that bookkeeping stays a small fraction of the buffers' memory.
 constexpr uint64_t kExtentOverheadBytes = 2048;
@@ -92,7 +93,8 @@ bool ReadPipeline::try_start_merged_request(ExtentMap::iterator extent, uint64_t
   const PlannedExtent& origin = extent->second;
   const uint64_t merge_distance = get_merge_distance(*origin.reader);
   const uint64_t max_merged_bytes = origin.reader->get_merged_read_size();
-  const uint64_t max_gap_bytes = max_merged_bytes / 64;  // Reading these costs less than another request.
+  // Reading these costs less than another request.
+  const uint64_t max_gap_bytes = std::min(max_merged_bytes / 64, get_profile(*origin.reader).max_gap_bytes);
   Range bytes = origin.bytes;
   uint64_t last_position = origin.position;
   const auto try_merge = [&](const PlannedExtent& other) {

@@ -108,7 +108,7 @@ TEST_F(ReadPipelineTest, MergesUpToTheSizeThatTheReaderPrefers) {
   EXPECT_EQ(counters_->request_count, kGroupCount * kColumnCount / 10);
 }
 
-TEST_F(ReadPipelineTest, MergesFourMebibytesOfLocalFile) {
+TEST_F(ReadPipelineTest, MergesFourMebibytesOfLocalFileButNoLargeGaps) {
   constexpr size_t kExtentCount = 8;
   create_pipeline(uint64_t{1} << 30);
   const TemporaryDirectory directory;
@@ -121,8 +121,13 @@ TEST_F(ReadPipelineTest, MergesFourMebibytesOfLocalFile) {
     extents_.push_back({{reader, {index * kMebibyte, (index + 1) * kMebibyte}}});
     reads_.push_back(pipeline_->plan_read(extents_.back()));
   }
+  for (uint64_t index = 1; index <= kExtentCount; ++index) {
+    const uint64_t offset = kExtentCount * kMebibyte + index * 40'000;
+    extents_.push_back({{reader, {offset, offset + 8'000}}});
+    reads_.push_back(pipeline_->plan_read(extents_.back()));
+  }
   consume_all_reads(TaskRunner());
-  EXPECT_EQ(counters_->request_count, kExtentCount / 4);
+  EXPECT_EQ(counters_->request_count, kExtentCount / 4 + kExtentCount);
 }
 
 TEST_F(ReadPipelineTest, MergesFewerColumnsWhenMemoryIsShort) {
