@@ -49,6 +49,15 @@ def test_refuses_compressed_copy_except_under_reader_version_5(cluster, tmp_path
     assert json.loads(policy)["row_count"] == 100_000
 
 
+def test_refuses_copy_with_byte_order_mark(cluster, tmp_path):
+    job_path = write_job(tmp_path, create_job())
+    path = tmp_path / "data/a.csv"
+    path.parent.mkdir(exist_ok=True)
+    pyarrow.csv.write_csv(create_table(), path)
+    path.with_name("b.csv").write_text(path.read_text(), encoding="utf-8-sig")
+    assert "have the same content" in cluster.read_refusal(job_path)
+
+
 @pytest.mark.parametrize("difference", ["cell", "header", "partition"])
 def test_accepts_compressed_file_beside_similar_one(cluster, tmp_path, difference):
     job_path = write_job(tmp_path, create_job())

@@ -56,9 +56,13 @@ uint64_t select_block_stride(const CsvContent& content) {
 
 class BlockScanner {
  public:
-  BlockScanner(const CsvContent& content, const CsvDialect& dialect, size_t field_count,
+  BlockScanner(const CsvContent& content, const CsvDialect& dialect, uint64_t data_offset, size_t field_count,
                const HeaderMatcher& header_matcher)
-      : content_(content), dialect_(dialect), field_count_(field_count), header_matcher_(header_matcher) {}
+      : content_(content),
+        dialect_(dialect),
+        data_offset_(data_offset),
+        field_count_(field_count),
+        header_matcher_(header_matcher) {}
 
   // Scans the records that begin in `bytes`. The first begins at bytes.begin.
   [[nodiscard]] BlockScan scan_block(Range bytes) {
@@ -111,7 +115,7 @@ class BlockScanner {
       const ByteView record = window.substr(0, tokenizer.get_position()).substr(scan.bytes.end - window_offset);
       if (token == CsvToken::kRecord && !is_header && has_expected_fields(tokenizer)) {
         ++scan.row_count;
-        scan.checksum_sum += compute_record_checksum(record, scan.bytes.end);
+        scan.checksum_sum += compute_record_checksum(record, scan.bytes.end - data_offset_);
         add_evidence(tokenizer, {scan.bytes.end, window_offset + tokenizer.get_position()}, scan.evidence);
       } else if (token != CsvToken::kBlankLine) {
         scan.error = fmt::format("{} {}", quote_excerpt(record),
@@ -156,6 +160,7 @@ class BlockScanner {
 
   const CsvContent& content_;
   const CsvDialect& dialect_;
+  uint64_t data_offset_;  // Of the first row.
   size_t field_count_;
   const HeaderMatcher& header_matcher_;
   Bytes buffer_;
@@ -208,14 +213,14 @@ CsvIndex index_csv(const CsvContent& whole_content, const CsvOptions& options, T
 
   std::vector<BlockScan> scans((content.get_size() + stride - 1) / stride);
   task_runner.run_parallel(scans.size(), [&](size_t index) {
-    BlockScanner scanner(content, layout.dialect, field_count, header_matcher);
+    BlockScanner scanner(content, layout.dialect, data_offset, field_count, header_matcher);
     const uint64_t end = get_block_end(index);
     scans[index] =
         scanner.scan_block({index == 0 ? data_offset : scanner.find_line_start({get_block_end(index - 1), end}), end});
   });
 
   // A scan is valid if it begins where the previous one ended. Any other began inside quotes, and is repeated.
-  BlockScanner scanner(content, layout.dialect, field_count, header_matcher);
+  BlockScanner scanner(content, layout.dialect, data_offset, field_count, header_matcher);
   StructureEvidence evidence;
   uint64_t offset = data_offset;
   uint64_t row_count = 0;

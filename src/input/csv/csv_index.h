@@ -9,7 +9,8 @@ namespace exactsplit {
 
 struct CsvIndex {
   CsvLayout layout;
-  uint64_t text_checksum = 0;  // Of the decoded header and rows, and their offsets. The blocks' bounds have no effect.
+  // Of the column names, the decoded rows, and their offsets from the first. The blocks' bounds have no effect.
+  uint64_t text_checksum = 0;
 };
 
 // Finds the header, and divides the rows into blocks in parallel. The result does not depend on the thread count.
