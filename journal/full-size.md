@@ -152,3 +152,8 @@ threads waited 17.7 s for its disk, and the one before it had lost 10 CPU second
 So the first search was slower than in 0.5.0, in one run each. Each of its levels took about 1.5 times as long. It began seconds after the workers had dropped 11 TB of blocks, with full caches, and wrote new
 blocks. I did not separate these causes. From blocks, the median member counts for 5 s in all, and the rest is waiting, of which 5 s were one member's input in the first level.
 A member sent 26 MB. Its peak memory stayed at the 6.1 GB of the earlier jobs, so this run shows only that the limit held.
+
+## Release 0.7.0
+
+**Questions.** What does the prepared search take after this release's changes to plans, connections and the guess, beside 0.6.0 on the same machines? Does the new mark for slow disks
+misjudge any of several hundred members?
