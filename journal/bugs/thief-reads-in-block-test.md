@@ -13,3 +13,9 @@ That says nothing about which blocks the disks kept.
 **What remains.** Without stolen tasks, each member reads the equivalent of none, two or four columns of its own rows, which changes with each restart. The likely cause, from reading the code:
 `prepare` stores the scores of each member's own rows, but a row group's rows are dealt out in the order of the addresses, which the restart changes.
 Ordering the members by their column groups was not built, because second copies and jobs with fewer features make that order ambiguous.
+
+## The same mistake in the tests of row groups
+
+`test_prepare_moves_blocks_and_stores_the_sums_that_spare_a_search_the_anchors` expects a search after `prepare` to move no block. It failed once in CI with 678,397 bytes, and its report showed
+that a thief had fetched them, which a requested width allows. With one worker running a tenth of the time, 7 of 8 such searches moved blocks, and 3 of 8 before the changes for slow disks.
+At a failure timeout of 120 s, none of 16 did. That test and the one after it now restart their workers with that timeout. Their jobs and limits are unchanged.

@@ -33,8 +33,8 @@ def start_workers(tmp_path, job_path):
         (directory / "data").mkdir(parents=True)
         shutil.copy(path, directory / "data")
     with Deployment(tmp_path) as deployment:
-        yield lambda: [
-            deployment.start_worker("--data-directory", directory, "--cache-directory", directory)
+        yield lambda *options: [
+            deployment.start_worker("--data-directory", directory, "--cache-directory", directory, *options)
             for directory in directories
         ]
 
@@ -42,6 +42,15 @@ def start_workers(tmp_path, job_path):
 @pytest.fixture
 def workers(start_workers):
     return start_workers()
+
+
+def restart_without_thefts(workers, start_workers):
+    """With a requested width, a thief fetches blocks that their holder has, which would count as missing ones.
+
+    The lag from which it steals is a fraction of the failure timeout, and by default within a busy machine's delays.
+    """
+    assert [worker.stop_process() for worker in workers] == [0] * WORKER_COUNT
+    return start_workers("--failure-timeout", "120s")
 
 
 def run_job(worker, job, row_group_width, kind="train", **parameters):
@@ -97,8 +106,7 @@ def test_prepare_moves_blocks_and_stores_the_sums_that_spare_a_search_the_anchor
     job = create_local_job(workers[0], job_path, VARIANTS[variant])
     _, details, report = run_job(workers[0], job, WORKER_COUNT, kind="prepare")
     assert report["block_bytes_sent"] > ROW_COUNT * FEATURE_COUNT / 4
-    assert [worker.stop_process() for worker in workers] == [0] * WORKER_COUNT
-    workers = start_workers()
+    workers = restart_without_thefts(workers, start_workers)
     job = cite_manifest(job, details) | {"tree": {"max_depth": 1}}
     policy, details, report = run_job(workers[0], job, WORKER_COUNT)
     assert report["block_bytes_sent"] == 0
@@ -113,8 +121,7 @@ def test_stored_anchors_serve_other_labels_filters_and_strata(start_workers, job
     job = cite_manifest(job, run_job(workers[0], job, 1)[1])
     filtered_job = job | {"input": job["input"] | VARIANTS["filter"]["input"]}
     run_job(workers[0], filtered_job, WORKER_COUNT, kind="prepare")
-    assert [worker.stop_process() for worker in workers] == [0] * WORKER_COUNT
-    workers = start_workers()
+    workers = restart_without_thefts(workers, start_workers)
     other_filter = [{"column": "risk_score", "op": "<", "value": 700}]
     for other_job, lacks_anchors in [
         (filtered_job | {"label": job["label"] | {"positive": 0, "negative": 1}}, False),
