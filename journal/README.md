@@ -36,6 +36,9 @@ reviewers in these entries are model instances that did not write the code in qu
 - [Decoding Parquet from pages](parquet-decoding.md)
 - [From Parquet pages to bins](parquet-to-bins.md)
 - [The whole cost of a first search from local Parquet](first-search.md)
+- [Where a first search's time goes on 24 machines](first-search-on-machines.md)
+- [New pages or the disk, in the first pass](first-pass.md)
+- [The later levels of a first search](later-levels.md)
 - [Cold worker-local Parquet](local-parquet.md)
 - [Many small Parquet files](small-files.md)
 - [Footers and file lists of very many files](footer-batches.md)
@@ -95,6 +98,10 @@ reviewers in these entries are model instances that did not write the code in qu
 - [Routing rows whose columns other members hold](distributed-routing.md)
 - [Task stealing](task-stealing.md)
 - [The end of a prepared pass](pass-tail.md)
+- [Slow and stalled disks under prepared searches](slow-disks.md)
+- [The pass subtracts from its guess's histograms](guess-histograms.md)
+- [Segments from one byte for each row](segment-keys.md)
+- [What limits a holder at the full-size load](holder-limits.md)
 - [Stored anchors](stored-anchors.md)
 - [Balancing rows by measured rate](load-balancing.md)
 - [Stragglers and cold starts](stragglers.md)
@@ -181,6 +188,7 @@ reviewers in these entries are model instances that did not write the code in qu
 - [1,000 workers and 40 billion rows on one machine](one-machine-scale.md)
 - [One machine: a36056b against release 0.2.0 (26346e0)](release-comparison.md)
 - [What the fixes of release 0.5.0 cost](cost-of-release-0.5.0.md)
+- [What the fixes after release 0.6.0 cost](cost-of-release-0.7.0.md)
 - [First and later searches on real machines](many-searches-on-machines.md)
 - [Single-machine figures before the final 0.6.0](earlier-figures.md)
 - [Cluster figures of releases 0.3.0 to 0.5.0](earlier-cluster-figures.md)

@@ -157,3 +157,32 @@ A member sent 26 MB. Its peak memory stayed at the 6.1 GB of the earlier jobs, s
 
 **Questions.** What does the prepared search take after this release's changes to plans, connections and the guess, beside 0.6.0 on the same machines? Does the new mark for slow disks
 misjudge any of several hundred members?
+
+**Answer.** Both releases take 26 to 28 s, so the target of 18 s is missed without any gain. No member was marked slow, and every job had one epoch.
+
+Commit 282e28b0 on 499 Zen 5 machines, with the setup of the first run. The median disk read 3.65 GB/s (1.0 to 7.2), **so the limit is 5.9 s.** All blocks found room. Release 0.6.0 cannot use these blocks,
+so it prepared its own and ran afterwards, not in alternation. All nine searches gave `5b0e67fa`, as in the earlier runs.
+
+| Client's seconds | 282e28b0 | 0.6.0 |
+|---|---|---|
+| `prepare` | 113, of which the median member's blocks took 45 | 97 |
+| Default criterion, counting all rows | 32.2 (the first), **27.6, 26.5, 26.3** | 31.7 (the first), 26.6, 26.0, 27.1 |
+| The median member's tasks in the pass of the last three | 11.0, 10.8, 10.8 | 11.2, 11.2, 11.3 |
+
+So the 31 s of the previous section came from slower machines. [The guess's histograms](guess-histograms.md) shorten the pass by 0.4 s, which the noise of the other steps hides.
+A fifth search took 26.3 s by its report, and 29.9 with the download of its trace:
+
+| Phase | Seconds | Half | 90% | Last | Threads: count / merge and score / input wait / peer wait | CPU: worker / its kernel / network and other / host / disk wait / idle |
+|---|---|---|---|---|---|---|
+| Planning | 0.6 | | | | | |
+| Validation, confounding | 0.3 | 0.2 | 0.2 | 0.3 | | 78% idle |
+| Sample | 0.9 | 0.3 | 0.4 | 0.9 | 63% / 2% / 4% / 30% | 39% / 5% / 10% / 5% / 0% / 42% |
+| Guess, sum of five steps | 8.1 | 4.4 | 5.5 | 7.9 | 58% / 1% / 10% / 31% | 44% / 4% / 13% / 5% / 0% / 34% |
+| Pass | 13.5 | 10.8 | 12.1 | 13.1 | 83% / 2% / 5% / 11% | 61% / 10% / 12% / 4% / 0% / 14% |
+| Cutoffs, two steps | 1.8 | 0.3 | 0.5 | 1.6 | 22% / 7% / 34% / 37% | 13% / 3% / 9% / 3% / 1% / 71% |
+| Saving | 1.2 | | | | | |
+
+The last five members of the pass counted for 22 to 24 thread seconds, against the median's 20 with its stolen tasks. No disk stalled.
+
+**What stands in the way.** The median member needs 16 s for the counting steps alone, and planning and saving take 1.8 s. So 18 s would need every step to end with its median member.
+The tails add 8 s, of which the guess's five barriers are 3.7. [A holder's profile](holder-limits.md) has the kernels that failed to shorten the pass.

@@ -30,7 +30,7 @@ These were rejected by reasoning, without a trial:
 ## Measurements
 
 48M x 2,000 realistic rows in `local://` files, prepared on 24 machines of 2 cores and 8 GiB, with `euclidean` and six passes. The client's seconds of consecutive searches. All gave the digest `18b37dee`.
-Release 0.6.0 did not run on these machines. All of these runs preceded the separation of the two speeds, which ran only on one machine.
+These runs preceded the separation of the two speeds. [The final build ran beside release 0.6.0](first-search-on-machines.md#a-slow-disk).
 
 | Build and memory | Healthy | One disk at 125 MiB/s | After its recovery |
 |---|---|---|---|
@@ -88,4 +88,4 @@ On one machine, 243 MiB of blocks were still dirty 3 s after `prepare`, and now 
 - The mark ignores the cluster's size and room. A tester's two workers, with shared files and room for 70% of the blocks each, gained nothing from it: the other one read 270 MB of input in each search, instead of 38 to 190.
 - Jobs without a manifest ignore the mark, unless they prepare or read CSV. At first it excluded the worker from all jobs, which that tester found too. Those with a manifest omit it even for other inputs.
 - A restarted worker forgets the mark, and fills its memory from the slow disk before its waits count.
-- Waits for input files and for writes mark nobody. None of this has run at full size.
+- Waits for input files and for writes mark nobody. At full size, no member was marked in five searches.

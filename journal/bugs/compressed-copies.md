@@ -13,7 +13,7 @@ plain and compressed files. From reader version 6, two files with the same sum, 
 | Decode both files again if their decoded sizes are equal | The pinning worker cannot read another's `local://` file, and would sample all files of a fixed-width export |
 | Combine CRC-32s of the blocks | 200,000 files of one size would collide. With 64 bits, the chance of a false refusal among them is 10^-9 |
 
-The first version used offsets in the file, and a tester found that a copy with a byte order mark then counted twice.
+The first version used offsets in the file, and a tester found that a copy with a byte order mark then counted twice. Another found that a further blank line after the header still has that effect, which is open.
 
 The same rows in another format or order [still count again](../undecidable-input.md#equal-bytes).
 
