@@ -35,3 +35,8 @@ That is 0.22 core-seconds, which do not depend on the number of candidates. The 
 | Counting up to 64 keys by vector comparisons with AVX2, instead of 16 | No change |
 | Folding constant bit planes into the first store of `combine_planes` | 0.09 ns a row, or 0.3% of a full-size search by estimate. Not worth its code |
 | Building the mask and the counts from the bit planes, without bytes | Estimated at a further 0.3 core-s. It needs a second form of `SegmentInput`. Not built |
+
+## A single class
+
+The sanitizer builds' bounds checks failed in two unit tests with one class, where the key of the second label has no segment. A job's class count is a multiple of the label count, so no job reached that.
+Keys now require such a count, and other input takes the general path.

@@ -438,7 +438,8 @@ std::unique_ptr<uint16_t[]> select_by_tables(const SegmentInput& input, uint64_t
 
 size_t count_segment_keys(const SegmentInput& input) { return count_segments(input) / input.class_count * kLabelCount; }
 
-// Requires runs of one treatment each, and at most kMaxSegmentKeyCount keys. Only the keys are visited for each row.
+// Requires runs of one treatment each, a class for each of its labels, and at most kMaxSegmentKeyCount keys. Only the
+// keys are visited for each row.
 std::unique_ptr<uint16_t[]> select_by_keys(const SegmentInput& input, uint64_t* mask, std::span<uint32_t> counts,
                                            ListedSegments& listed_rows, std::vector<TableRun>& runs) {
   thread_local ScratchBuffer<uint8_t> key_buffer;
@@ -533,7 +534,7 @@ size_t RowSegments::get_memory_size() const {
 void RowSegments::select_block(const SegmentInput& input, size_t block_index) {
   Block block{.counts = std::vector<uint32_t>(count_segments(input)),
               .runs = split_rows_by_treatment(input.row_classes, class_count_)};
-  const bool has_keys = count_segment_keys(input) <= kMaxSegmentKeyCount &&
+  const bool has_keys = class_count_ % kLabelCount == 0 && count_segment_keys(input) <= kMaxSegmentKeyCount &&
                         std::ranges::count(block.runs, kMixedTreatments, &TableRun::treatment) == 0;
   uint64_t* const mask = &mask_[get_block_rows(block_index).begin / kWordBits];
   block_offsets_[block_index] =
