@@ -19,3 +19,7 @@ Ordering the members by their column groups was not built, because second copies
 `test_prepare_moves_blocks_and_stores_the_sums_that_spare_a_search_the_anchors` expects a search after `prepare` to move no block. It failed once in CI with 678,397 bytes, and its report showed
 that a thief had fetched them, which a requested width allows. With one worker running a tenth of the time, 7 of 8 such searches moved blocks, and 3 of 8 before the changes for slow disks.
 At a failure timeout of 120 s, none of 16 did. That test and the one after it now restart their workers with that timeout. Their jobs and limits are unchanged.
+
+A tester confirmed that the first test still fails for deleted blocks, a lost column group or erased anchors. Under plain contention, none of 259 runs of these and similar tests failed. With one worker
+also running a tenth of the time, seven tests that count bytes or epochs fail in some or all runs, because plans and thieves react to that worker. One of them showed that `prepare` then leaves
+about a fifth of the blocks without room under a tight disk limit. That cause is not known.
