@@ -4,6 +4,7 @@ import bz2
 import gzip
 import json
 import shutil
+import subprocess
 
 import numpy as np
 import pyarrow.csv
@@ -13,6 +14,7 @@ from deployment import Deployment
 from exactsplit import run_local_job
 from exactsplit.frames import FILE_ROW_COUNT
 from support.jobs import create_job, create_table, write_job
+from support.open_bugs import check_promise, mark_open_bug
 from support.program import PROGRAM
 
 
@@ -56,6 +58,18 @@ def test_refuses_copy_with_byte_order_mark(cluster, tmp_path):
     pyarrow.csv.write_csv(create_table(), path)
     path.with_name("b.csv").write_text(path.read_text(), encoding="utf-8-sig")
     assert "have the same content" in cluster.read_refusal(job_path)
+
+
+@mark_open_bug("the checksum of a CSV file includes the offsets of its rows")
+def test_refuses_copy_with_blank_line_after_header(cluster, tmp_path):
+    job_path = write_job(tmp_path, create_job())
+    path = tmp_path / "data/a.csv"
+    path.parent.mkdir(exist_ok=True)
+    pyarrow.csv.write_csv(create_table(), path)
+    path.with_name("b.csv").write_text(path.read_text().replace("\n", "\n\n", 1))
+    process = subprocess.run([PROGRAM, "run", job_path, *map(str, cluster.arguments)], capture_output=True, check=False)
+    assert process.returncode in (0, 2), process.stderr
+    check_promise(process.returncode == 2, "the copy's rows were counted")
 
 
 @pytest.mark.parametrize("difference", ["cell", "header", "partition"])
